@@ -9,3 +9,13 @@
 **Cost.** None.
 
 **Test.** `RareInputTest.aScanAsOneJsonDocumentCanBeWrittenAgain`.
+
+## Two documents in one file
+
+**Found by** a tester of that fix. Only a file's first document was opened. The second was read as a row, so a table that was created from the file got the columns `instant`, `columns` and `rows`, and with those it took both documents as rows.
+
+**Fix.** A file that begins with a document gives the rows of every document in it. Anything else after one is an error with its line.
+
+**Left.** A document behind plain rows is still read as a row. A table with other columns refuses it, and one that is created from that file gets its three fields as columns.
+
+**Test.** `RareInputTest.severalDocumentsInOneFileGiveTheRowsOfAll`.

@@ -82,6 +82,22 @@ class RareInputTest {
     }
 
     @Test
+    void severalDocumentsInOneFileGiveTheRowsOfAll() throws IOException {
+        shell.ok("table create pages id:long");
+        String none = shell.ok("scan pages --format json").out();
+        shell.ok("write pages - --format csv", "id\n1\n2\n");
+        String two = shell.ok("scan pages --format json").out();
+        shell.save("pages.json", none + two + none + none + two.strip() + two + none);
+
+        shell.ok("table create pages_copy --from pages.json");
+        shell.ok("write pages_copy pages.json");
+
+        assertThat(shell.rows("scan pages_copy")).containsExactly("1", "1", "1", "2", "2", "2");
+        shell.save("mixed.json", two + "{\"id\": 3}\n");
+        shell.fails(ExitCode.INVALID, "write pages_copy mixed.json", "ine 2", "another such document");
+    }
+
+    @Test
     void aNameHasALimitAtAnyDepth() {
         String longest = "n".repeat(10_000);
         shell.ok("table create named " + longest + ":long");

@@ -18,7 +18,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A file of JSON objects: one after another, in one array, or as the rows of a document that {@link JsonOutput} wrote. */
+/** A file of JSON objects: one after another, in one array, or as the rows of documents that {@link JsonOutput} wrote. */
 final class JsonLines<T> extends Lookahead<T> {
     interface Item<T> {
         T read(JsonParser json) throws IOException;
@@ -36,13 +36,13 @@ final class JsonLines<T> extends Lookahead<T> {
 
     private final JsonParser json;
     private final Item<T> item;
-    private boolean inDocument;
+    private final boolean ofDocuments;
 
     JsonLines(InputStream source, Charset charset, Item<T> item) {
         this.item = item;
         try {
             InputStream input = new BufferedInputStream(source);
-            this.inDocument = !item.takesDocuments() && startsAsDocument(input);
+            this.ofDocuments = !item.takesDocuments() && startsAsDocument(input);
             // The parser itself reads Unicode's encodings, with their byte-order marks.
             this.json = charset.name().startsWith("UTF-")
                     ? JsonValues.FACTORY.createParser(input)
@@ -61,6 +61,24 @@ final class JsonLines<T> extends Lookahead<T> {
         }
         input.reset();
         return matcher.matches();
+    }
+
+    /** Goes from the start of a document to its first row, or to the end of its rows. */
+    private JsonToken enterRows() throws IOException {
+        if (!skipsField("instant") || !skipsField("columns") || skipOtherFields() != JsonToken.START_ARRAY) {
+            throw ErrorCode.INVALID.error("The file begins with the document of a scan or lookup, which has an instant,"
+                    + " columns and rows. Only another such document may follow it.");
+        }
+        return json.nextToken();
+    }
+
+    private boolean skipsField(String name) throws IOException {
+        if (!name.equals(json.nextFieldName())) {
+            return false;
+        }
+        json.nextToken();
+        json.skipChildren();
+        return true;
     }
 
     /** Passes over the document's fields up to the value of its rows, or else to its end. */
@@ -85,18 +103,15 @@ final class JsonLines<T> extends Lookahead<T> {
         try {
             boolean first = json.getLastClearedToken() == null && !json.hasCurrentToken();
             JsonToken token = json.nextToken();
-            if (first && inDocument) {
-                token = skipOtherFields();
-            }
-            if (first && token == JsonToken.START_ARRAY) {
-                token = json.nextToken();
-            }
-            if (token == JsonToken.END_ARRAY) {
-                if (inDocument) {
-                    inDocument = false;
+            if (ofDocuments) {
+                token = first ? enterRows() : token;
+                while (token == JsonToken.END_ARRAY) {
                     skipOtherFields();
+                    token = json.nextToken() == null ? null : enterRows();
                 }
-                token = json.nextToken();
+            } else {
+                token = first && token == JsonToken.START_ARRAY ? json.nextToken() : token;
+                token = token == JsonToken.END_ARRAY ? json.nextToken() : token;
             }
             return token == null ? null : item.read(json);
         } catch (JsonProcessingException e) {
