@@ -8,6 +8,6 @@
 
 **A wrong guess.** I first only stored a version that no file equals. Cleanup stores the true one too, which a file that is moved back does equal.
 
-**What remains.** There is no mark below feature level 5, or if the server dies just after the record.
+**What remains.** There is no mark below feature level 5, or if the server dies just after the record. An import then [names the file in a warning](an-import-was-silent-about-files-that-it-could-not-judge.md).
 
 **Test.** `UnclearInputTest.aFileThatWasGivenUpAndIsBackIsNotCalledTaken`.

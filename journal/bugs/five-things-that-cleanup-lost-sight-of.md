@@ -16,7 +16,7 @@ Below that level a table notes no deletions, so cleanup left the whole files of 
 
 Below level 5 a list has no versions. But it has a time in the store, and so has the file. A file that is newer than the list which names it is now refused as "rewritten, copied or touched", like one with no digest at level 5. That costs a look at each such file and list, once at level 5 and at each import below it.
 
-**Left.** A rewrite that keeps an old time has the same path, and no other evidence remains. A file that an earlier release put on no list has no time to be compared with.
+**Left.** A rewrite that keeps an old time has the same path, and no other evidence remains. A file that an earlier release put on no list has no time to be compared with. An import [now names such files](an-import-was-silent-about-files-that-it-could-not-judge.md).
 
 `ErasureTest.soIsOneThatWasJoinedBelowLevel5AndAnImportNoticesItsRewrite` shows both.
 

@@ -16,8 +16,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A connection to a cluster. It is safe to share between threads, as are its tables, indexes and writers.
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * {@link TidemarkException}s, whose code says what went wrong.
  */
 public final class TidemarkClient implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TidemarkClient.class);
     private final SystemScheduler scheduler = new SystemScheduler();
 
     private final Map<String, GivenInstants> givenInstants = new ConcurrentHashMap<>();
@@ -192,18 +196,26 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** The files that importing a file or a folder would take. */
     public List<String> filesAt(String placeUri) {
-        return files("place=" + Call.escape(placeUri));
+        return files("place=" + Call.escape(placeUri), file -> {});
     }
 
     /** As {@link #filesAt}, without the files of a folder that the table has already taken. */
     public List<String> newFilesAt(String placeUri, String table) {
-        return files("place=" + Call.escape(placeUri) + "&new_to=" + Call.escape(table));
+        return newFilesAt(
+                placeUri,
+                table,
+                file -> LOG.warn("Cannot tell whether {} has changed since table {} took it", file, table));
     }
 
-    private List<String> files(String query) {
-        return Json.listOf(
-                String.class,
-                servers.json(Call.get("/v1/files?" + query).asLengthy()).path("files"));
+    /** @param unverified gets each file that is left out, though nothing shows whether it has been rewritten or given up */
+    public List<String> newFilesAt(String placeUri, String table, Consumer<String> unverified) {
+        return files("place=" + Call.escape(placeUri) + "&new_to=" + Call.escape(table), unverified);
+    }
+
+    private List<String> files(String query, Consumer<String> unverified) {
+        JsonNode reply = servers.json(Call.get("/v1/files?" + query).asLengthy());
+        reply.path("unverified").forEach(file -> unverified.accept(file.asText()));
+        return Json.listOf(String.class, reply.path("files"));
     }
 
     /** Where the cluster's store is, for {@link io.tidemark.store.Stores#open}. */

@@ -1,6 +1,7 @@
 package io.tidemark.cli.write;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cli.common.Words;
 import io.tidemark.cli.index.TakeInBar;
 import io.tidemark.cli.table.NewTableOptions;
@@ -13,8 +14,11 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.Locations;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,6 +37,9 @@ import picocli.CommandLine.Parameters;
             "  tidemark import parcels s3://lake/db/parcels/metadata/00042-5f3c.metadata.json"
         })
 public final class ImportCommand extends CommittingCommand {
+    private static final int MOST_NAMED_FILES = 20;
+
+    private final Set<String> unverified = new LinkedHashSet<>();
 
     @Parameters(
             index = "1..*",
@@ -53,9 +60,13 @@ public final class ImportCommand extends CommittingCommand {
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
         boolean create = !client.tableNames().contains(table.name());
-        List<String> uris = filesAt(place -> create ? client.filesAt(place) : client.newFilesAt(place, table.name()));
+        List<String> uris = filesAt(
+                place -> create ? client.filesAt(place) : client.newFilesAt(place, table.name(), unverified::add));
         if (!create) {
             options.checkMatches(table.info());
+        }
+        if (!unverified.isEmpty()) {
+            warnOfUnverified(table.name());
         }
         if (uris.isEmpty()) {
             TableInfo info = table.info();
@@ -93,14 +104,28 @@ public final class ImportCommand extends CommittingCommand {
                 .toList();
     }
 
+    private void warnOfUnverified(String table) {
+        PrintStream err = terminal().err();
+        err.println("Warning: " + table + " passes over " + Words.count(unverified.size(), "file")
+                + " that it once took, and cannot tell whether any has been rewritten or given up since:");
+        unverified.stream().limit(MOST_NAMED_FILES).forEach(file -> err.println("  " + Words.printable(file)));
+        if (unverified.size() > MOST_NAMED_FILES) {
+            err.println("  and " + Words.number(unverified.size() - MOST_NAMED_FILES) + " more, which --json lists");
+        }
+        err.println("If the table lacks the rows of one, give that file a new name and import again."
+                + " The table no longer reads the others, so moving them out of the folder ends this warning.");
+    }
+
     private void reportImport(TableInfo info, long instant, boolean created, String what) throws IOException {
+        ObjectNode result = Json.object()
+                .put("instant", instant)
+                .put("created", created)
+                .put("files", info.files())
+                .put("stored_rows", info.storedRows())
+                .put("unchecked_keys", info.uncheckedKeys());
+        unverified.forEach(file -> result.withArrayProperty("unverified_files").add(file));
         report(
-                Json.object()
-                        .put("instant", instant)
-                        .put("created", created)
-                        .put("files", info.files())
-                        .put("stored_rows", info.storedRows())
-                        .put("unchecked_keys", info.uncheckedKeys()),
+                result,
                 what + ". It has " + Words.count(info.storedRows(), "stored row") + " in "
                         + Words.count(info.files(), "file") + ".");
         if (info.uncheckedKeys()) {

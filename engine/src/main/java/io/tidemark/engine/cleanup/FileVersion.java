@@ -33,6 +33,11 @@ public record FileVersion(
         return new FileVersion(pathOf(location), null, NO_SIZE, UNREAD_FOOTER, null);
     }
 
+    /** Whether it may be of another file than the table took. */
+    public boolean wasOnlyListed() {
+        return footerChecksum == UNREAD_FOOTER;
+    }
+
     public boolean marksALoss() {
         return size == NO_SIZE;
     }

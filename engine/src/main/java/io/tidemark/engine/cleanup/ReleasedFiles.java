@@ -108,7 +108,8 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         List<FileVersion> versions = expiring.stream()
                 .filter(file -> file.source().outsideStore()
                         && state.following() == null
-                        && state.header().level() >= FileVersion.FEATURE_LEVEL)
+                        && state.header().level() >= FileVersion.FEATURE_LEVEL
+                        && !mayHaveBeenGivenUp(state, file))
                 .map(file -> FileVersion.of(file.source()))
                 .toList();
         int number = listsAll && notesDeletions && !files.isEmpty() ? lastNumberIn(latest) + 1 : 0;
@@ -125,6 +126,13 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
             node.store().put(witnessOf(paths.released() + name), new byte[0]);
         }
         return number;
+    }
+
+    /** An import would take its version for proof that the table has its rows. A repair expires what it takes out at once. */
+    private static boolean mayHaveBeenGivenUp(TableState state, DataFile file) {
+        return !state.retains(file.id())
+                && !(state.history().get(file.removedAt()) instanceof Event removal
+                        && removal.kind() != Event.Kind.REPAIR);
     }
 
     private static int lastNumberIn(TableState state) {
@@ -361,11 +369,18 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
                     .flatMap(List::stream)
                     .flatMap(file -> Stream.ofNullable(wanted.get(file.location())))
                     .toList();
-            if (!found.isEmpty() && node.store().modifiedAt(list).orElse(null) instanceof Instant time) {
+            if (!found.isEmpty() && firstWritten(list).orElse(null) instanceof Instant time) {
                 found.forEach(location -> times.merge(location, time, BinaryOperator.maxBy(Instant::compareTo)));
             }
         }
         return times;
+    }
+
+    /** A purge writes a list anew, and leaves its witness alone. */
+    private Optional<Instant> firstWritten(String list) {
+        return Stream.of(list, witnessOf(list))
+                .flatMap(object -> node.store().modifiedAt(object).stream())
+                .min(Instant::compareTo);
     }
 
     public Stream<FileVersion> versions() {

@@ -72,6 +72,9 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
     /** @param uncheckedKeys whether it is a first import whose rows may share a record key */
     public record Taken(ReportedCommit.Report report, boolean uncheckedKeys) {}
 
+    /** @param unverified taken files that may have been rewritten or given up since, with nothing left to tell by */
+    public record NewFiles(List<String> files, List<String> unverified) {}
+
     private enum KeyCheck {
         NOT_NEEDED,
         PASSED,
@@ -94,7 +97,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
     }
 
     /** The files of a folder that the table has not taken yet. A file that is named by itself is never left out. */
-    public List<String> filesAt(String place, String name) {
+    public NewFiles filesAt(String place, String name) {
         Map<String, ObjectInfo> listed = new HashMap<>();
         List<String> files = policy.expand(
                 new ForwardingStore(server.fileRoom().listing(context.store(), context.scheduler())) {
@@ -108,7 +111,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 place);
         String location = policy.check(place);
         if (files.size() == 1 && policy.check(files.getFirst()).equals(location)) {
-            return files;
+            return new NewFiles(files, List.of());
         }
         TableState table = server.table(name);
         // A link that is passed over as taken must not stand for other values than its file gave.
@@ -124,9 +127,9 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         context.scheduler()
                 .map(behindLinks, PARALLEL_READS, context.store()::stat)
                 .forEach(file -> file.ifPresent(found -> listed.put(found.location(), found)));
-        new RewrittenFiles(context, table).requireNoneAmong(listed);
+        List<String> unverified = new RewrittenFiles(context, table).requireNoneAmong(listed);
         PathLevels.checkBelow(Locations.asFolder(location), table.schema(), fresh);
-        return fresh;
+        return new NewFiles(fresh, unverified);
     }
 
     /** Checks a commit's files, binds them to the values in their paths, and has {@code execute} commit them. */

@@ -16,34 +16,45 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A table takes each path once, so the rows of a file that has replaced a taken one would be passed over in silence. */
 record RewrittenFiles(Storage node, TableState table) {
     private static final int PARALLEL_READS = 32;
+    private static final int LARGEST_FILE_WITH_NO_ROWS = 64 << 10;
 
-    /** @param taken by location, files that the table has taken, as they are now */
-    void requireNoneAmong(Map<String, ObjectInfo> taken) {
+    /**
+     * @param taken by location, files that the table has taken, as they are now
+     * @return those of which nothing shows whether the table has their present rows. It reads none of them any more.
+     */
+    List<String> requireNoneAmong(Map<String, ObjectInfo> taken) {
         if (taken.isEmpty()) {
-            return;
+            return List.of();
         }
         Map<Long, ObjectInfo> doubted = new HashMap<>();
         taken.values().forEach(file -> doubted.put(FileVersion.pathOf(file.location()), file));
         Map<Long, FileVersion> others = new TreeMap<>();
         Map<Long, ObjectInfo> all = Map.copyOf(doubted);
+        Map<Long, ObjectInfo> unverified = new HashMap<>(all);
         Consumer<FileVersion> compare = then -> {
             if (then.marksALoss() && all.get(then.path()) instanceof ObjectInfo back) {
                 throw ErrorCode.INVALID.error("Cannot import " + back.location() + ": table '" + table.name()
                         + "' gave it up as lost, and a path is taken only once. To add its rows, give it a new name."
                         + " Otherwise move it out of the folder.");
             }
-            if (doubted.get(then.path()) instanceof ObjectInfo now) {
+            if (all.get(then.path()) instanceof ObjectInfo now) {
                 if (now.etag().equals(then.etag()) && now.size() == then.size()) {
                     doubted.remove(then.path());
                     others.remove(then.path());
-                } else {
+                    if (!then.wasOnlyListed()) {
+                        unverified.remove(then.path());
+                    }
+                } else if (doubted.containsKey(then.path())) {
                     others.put(then.path(), then);
                 }
             }
@@ -53,7 +64,7 @@ record RewrittenFiles(Storage node, TableState table) {
                         .map(DataFile::source)
                         .filter(file -> taken.containsKey(file.location()))
                         .map(FileVersion::of)
-                        .forEach(compare));
+                        .forEach(compare.andThen(inUse -> unverified.remove(inUse.path()))));
         if (doubted.size() > others.size()) {
             new ReleasedFiles(node, table.paths()).versions().forEach(compare);
         }
@@ -61,9 +72,9 @@ record RewrittenFiles(Storage node, TableState table) {
                 .filter(file -> !others.containsKey(FileVersion.pathOf(file.location())))
                 .toList();
         requireUnchangedSinceRelease(unknown);
+        List<FileVersion> found = node.scheduler().map(unknown, PARALLEL_READS, this::versionNow);
         // A change from now on will show, whatever time it bears.
-        new ReleasedFiles(node, table.paths())
-                .addVersions(table, unknown.stream().map(FileVersion::asListed).toList());
+        new ReleasedFiles(node, table.paths()).addVersions(table, found);
         node.scheduler().map(List.copyOf(others.values()), PARALLEL_READS, then -> {
             ObjectInfo now = Objects.requireNonNull(doubted.get(then.path()));
             Likeness likeness = now.size() == then.size() ? compare(then, now) : Likeness.OTHER;
@@ -72,6 +83,33 @@ record RewrittenFiles(Storage node, TableState table) {
             }
             return then;
         });
+        Stream.concat(found.stream(), others.values().stream())
+                .filter(version -> !version.wasOnlyListed())
+                .forEach(version -> unverified.remove(version.path()));
+        return unverified.values().stream().map(ObjectInfo::location).sorted().toList();
+    }
+
+    /** A file with no rows has none to be passed over, whatever it was before. */
+    private FileVersion versionNow(ObjectInfo file) {
+        return Optional.of(file)
+                .filter(_ -> file.size() <= LARGEST_FILE_WITH_NO_ROWS)
+                .flatMap(_ -> ifReadable(
+                        () -> Optional.of(node.parquet().inspectUnchecked(file.location(), _ -> Binding.BY_NAME))))
+                .filter(source -> source.rows() == 0)
+                .map(FileVersion::of)
+                .orElseGet(() -> FileVersion.asListed(file));
+    }
+
+    /** A file that was given up may stay in its folder, rotten or denied. */
+    private static <T> Optional<T> ifReadable(Supplier<Optional<T>> read) {
+        try {
+            return read.get();
+        } catch (TidemarkException e) {
+            if (e.code() == ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     /** Below feature level 5, cleanup keeps no version of the files that it forgets. Only their times can speak. */
@@ -83,8 +121,7 @@ record RewrittenFiles(Storage node, TableState table) {
                 .timesOfRelease(files.stream().map(ObjectInfo::location).collect(Collectors.toSet()));
         node.scheduler().map(files, PARALLEL_READS, file -> {
             if (released.get(file.location()) instanceof Instant left
-                    && node.store()
-                            .modifiedAt(file.location())
+                    && ifReadable(() -> node.store().modifiedAt(file.location()))
                             .filter(left::isBefore)
                             .isPresent()) {
                 throw refusal(file, Likeness.UNPROVEN);

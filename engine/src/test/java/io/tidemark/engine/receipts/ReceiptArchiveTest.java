@@ -123,7 +123,9 @@ class ReceiptArchiveTest {
         assertThat(table().ledger().takenIn().buckets()).isEmpty();
         assertThatThrownBy(() -> commit("first", FILE)).hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
         assertThatThrownBy(() -> commit("other", FILE)).hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
-        assertThat(new NewPartitions(node, server, policy).filesAt("s3://lake/", "t"))
+        assertThat(new NewPartitions(node, server, policy)
+                        .filesAt("s3://lake/", "t")
+                        .files())
                 .containsExactly(NEW_FILE);
         commit("new", NEW_FILE);
         assertThat(table().files().live().files()).isEqualTo(2);

@@ -20,7 +20,6 @@ import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
-import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -123,12 +122,11 @@ record TableRoutes(NodeContext context, Server server, FileAccess access) {
         String place = exchange.requiredQuery("place");
         Principal caller = exchange.visit().caller();
         exchange.query("new_to").ifPresent(caller::requireSees);
-        ImportPolicy imports = access.of(caller);
-        return Map.of(
-                "files",
-                exchange.query("new_to")
-                        .map(table -> new NewPartitions(context, server, imports).filesAt(place, table))
-                        .orElseGet(() -> new NewPartitions(context, server, imports).filesAt(place)));
+        NewPartitions lake = new NewPartitions(context, server, access.of(caller));
+        NewPartitions.NewFiles found = exchange.query("new_to")
+                .map(table -> lake.filesAt(place, table))
+                .orElseGet(() -> new NewPartitions.NewFiles(lake.filesAt(place), List.of()));
+        return found.unverified().isEmpty() ? Map.of("files", found.files()) : found;
     }
 
     private Views views() {

@@ -834,6 +834,10 @@ paths:
                 required: [files]
                 properties:
                   files: {$ref: "#/components/schemas/Texts"}
+                  unverified:
+                    type: array
+                    items: {type: string}
+                    description: Files that are left out as taken, though nothing shows whether they have been rewritten or given up since.
         default: {$ref: "#/components/responses/Error"}
   /v1/calls:
     get:
