@@ -21,7 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Rewrites files as one, without the rows that their vectors kill. */
 public final class Compactor {
@@ -46,7 +46,7 @@ public final class Compactor {
         if (inputs.isEmpty()) {
             return Optional.empty();
         }
-        return write(schema, inputs, readers.vectorsOf(inputs), location, _ -> true);
+        return write(schema, inputs, readers.vectorsOf(inputs), location, null);
     }
 
     /**
@@ -65,13 +65,7 @@ public final class Compactor {
                 leftOut.add(then);
             }
         }
-        return write(
-                        schema,
-                        inputs,
-                        leftOut,
-                        lost.location(),
-                        written -> written.size() == lost.size() && written.footerChecksum() == lost.footerChecksum())
-                .isPresent();
+        return write(schema, inputs, leftOut, lost.location(), lost).isPresent();
     }
 
     /** The vectors may have grown since the compaction read them. */
@@ -96,7 +90,7 @@ public final class Compactor {
             List<DataFile> inputs,
             List<DeletionVector> vectors,
             String location,
-            Predicate<ParquetSource> wanted) {
+            @Nullable ParquetSource original) {
         try (Upload upload = context.store().upload(location)) {
             ParquetWriter writer = new ParquetWriter(schema.columns(), upload);
             GeoNotes geometries = new GeoNotes(schema.columns());
@@ -110,8 +104,9 @@ public final class Compactor {
                 }
                 copyLiveRows(context.scheduler().await(ahead.remove()), vectors.get(next), writer);
             }
-            ParquetSource written = writer.finish(location, geometries.common());
-            if (!wanted.test(written)) {
+            ParquetSource written = writer.finish(location, geometries.common(), original);
+            if (original != null
+                    && (written.size() != original.size() || written.footerChecksum() != original.footerChecksum())) {
                 return Optional.empty();
             }
             upload.finish();

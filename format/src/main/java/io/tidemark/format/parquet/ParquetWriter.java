@@ -115,10 +115,19 @@ public final class ParquetWriter {
 
     /** @param notes for the footer */
     public ParquetSource finish(String location, Map<String, String> notes) {
+        return finish(location, notes, null);
+    }
+
+    /** @param original a lost file that this one is meant to equal, also if an earlier release wrote it */
+    public ParquetSource finish(String location, Map<String, String> notes, @Nullable ParquetSource original) {
         begin();
         endGroup();
         try {
-            Trailer trailer = file.finish(location, elements, notes);
+            Trailer trailer = file.finish(
+                    location,
+                    elements,
+                    notes,
+                    original == null ? null : tried -> tried.checksum() == original.footerChecksum());
             int length = trailer.bytes().length;
             return new ParquetSource(
                     location, trailer.start() + length, null, length, trailer.checksum(), rows, Binding.BY_FIELD_ID);

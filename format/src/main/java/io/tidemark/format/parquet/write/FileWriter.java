@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
@@ -28,10 +29,15 @@ import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /** Lays out a file: the chunks as they come, then all the offset indexes together, then the footer. */
 public final class FileWriter {
     private static final String CREATED_BY = "tidemark version 0.5.0";
+
+    /** These wrote the same bytes but for their name. */
+    private static final List<String> EARLIER_WRITERS = List.of("tidemark version 0.4.0");
+
     private static final int OUTPUT_BUFFER_BYTES = 64 << 10;
     private static final long FOOTER_BYTES_PER_CHUNK = 1 << 10;
 
@@ -120,7 +126,13 @@ public final class FileWriter {
         chunks = new ArrayList<>();
     }
 
-    public Trailer finish(String location, List<SchemaElement> elements, Map<String, String> notes) throws IOException {
+    /** @param isOriginal the footer names an earlier release as its writer if that makes it pass this test */
+    public Trailer finish(
+            String location,
+            List<SchemaElement> elements,
+            Map<String, String> notes,
+            @Nullable Predicate<Trailer> isOriginal)
+            throws IOException {
         for (PendingIndex index : indexes) {
             index.chunk().setOffset_index_offset(position).setOffset_index_length(index.bytes().length);
             write(index.bytes());
@@ -137,6 +149,10 @@ public final class FileWriter {
                         .toList());
         notes.forEach((key, value) -> metadata.addToKey_value_metadata(new KeyValue(key).setValue(value)));
         Trailer trailer = Trailer.encode(location, position, metadata);
+        for (int i = 0; isOriginal != null && i < EARLIER_WRITERS.size(); i++) {
+            Trailer earlier = Trailer.encode(location, position, metadata.setCreated_by(EARLIER_WRITERS.get(i)));
+            trailer = isOriginal.test(earlier) ? earlier : trailer;
+        }
         write(trailer.bytes());
         buffer.writeTo(out);
         out.flush();
