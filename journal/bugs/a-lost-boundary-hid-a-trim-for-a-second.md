@@ -4,7 +4,7 @@
 
 **Cause.** A follower looks at the checkpoints only after a second without reading the log. Its [question about the absent slot's witness](a-follower-missed-a-slot-lost-at-once.md) did not help, since the trim had deleted that too.
 
-**Fix.** A trim leaves the witnesses to the sequencer's tidying, unless the table rests or is dropped. The follower gives `damaged` for up to a second, and then finds the checkpoint. Waiting a second before deleting the slots would
+**Fix.** A trim leaves the witnesses to the sequencer's tidying, unless the table rests or is dropped. A follower whose log ends too soon looks at the checkpoints before it gives `damaged`, and goes on from there. At first it did not, and gave a false `damaged` for up to a second. Waiting a second before deleting the slots would
 also cover a separate log store, but would add that to every `clean` and purge.
 
 **Cost.** A table that is awake keeps up to 64 more empty objects for each term, until a term tidies them or the table rests. `DamageTest` harms only the newest ten, which keeps its time down.

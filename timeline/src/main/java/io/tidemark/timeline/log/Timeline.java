@@ -282,6 +282,13 @@ public final class Timeline {
                 promisedSlot = losses.mustReach();
                 end = findEnd.get();
             }
+            if (end.slot() < promisedSlot || end.state().instant() < promised) {
+                // The slots may have gone in a trim whose boundary was lost at once.
+                log.distrustCheckpointedSlots(end.slot());
+                if (!log.trusts(end.slot() + 1)) {
+                    end = findEnd.get();
+                }
+            }
             losses.requireReached(end, promisedSlot);
             if (end.state().instant() < promised) {
                 throw log.missingSlot(end.slot() + 1);

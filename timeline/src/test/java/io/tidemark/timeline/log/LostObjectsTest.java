@@ -471,9 +471,6 @@ class LostObjectsTest {
         trimToTheEnd();
         lose("log/t1/boundaries/");
 
-        assertMisses(slot(3), follower::fresh);
-
-        pause();
         assertThat(follower.fresh().state().instant()).isEqualTo(latest);
     }
 
