@@ -25,7 +25,7 @@ reads no HTTP URL. So the token decides: `read` gets the source's files, and `wa
 PyIceberg's old handles still names a file in our store when a name is used again. Dropping it would trade an error for a wrong answer.
 
 **The log of reads.** A line for each of 20,000 reads a second is some 170 GB a day, behind one lock. The first read of a kind is logged
-at once, and the rest of that second are counted, at 79 ns each on one thread. A node that stops loses up to a second's counts.
+at once, and the rest of that second are counted, at 79 ns each on one thread. A node that is killed loses up to a second's counts.
 
 **The status page** took a limited build's pace from its first burst, and after a change of limit from the mean since the plan. It now
 says "at least", by the limit, until it has watched for a minute.

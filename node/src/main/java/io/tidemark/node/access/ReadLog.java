@@ -26,6 +26,11 @@ public final class ReadLog {
         }
     }
 
+    /** Writes the counts that are waiting, for a node that stops. */
+    public void flush() {
+        unlogged.keySet().forEach(read -> write(read, Objects.requireNonNullElse(unlogged.replace(read, 0L), 0L)));
+    }
+
     private void write(Read read, long count) {
         if (count > 0) {
             log.accept(read.caller + " at " + read.address + " reads table " + read.table + " through " + read.route

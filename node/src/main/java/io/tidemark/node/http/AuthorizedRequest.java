@@ -59,6 +59,10 @@ public record AuthorizedRequest(Request request, Principal caller) {
         }
     }
 
+    static void flushReads() {
+        READS.flush();
+    }
+
     void run(Route.Action action, Exchange exchange) {
         Author.actingAs(caller.name(), () -> {
             try {

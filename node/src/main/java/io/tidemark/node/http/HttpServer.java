@@ -118,5 +118,6 @@ public final class HttpServer implements AutoCloseable {
         } catch (Exception e) {
             LOG.warn("The HTTP server did not stop cleanly: {}", e.toString());
         }
+        AuthorizedRequest.flushReads();
     }
 }
