@@ -20,4 +20,4 @@
 
 **Left.** An own table's manifests, and a plan that no index narrows, still list all files, and are refused past the stated limit.
 
-**Tests.** The command line's `ManyFilesTest` runs every command on 104,000 files in 128 MiB. `FileSetTest` compares pages that have removals with a plain list. The mutation is `removed-while-packed`.
+**Tests.** The command line's `ManyFilesTest` runs every command on 104,000 files in 128 MiB. `FileSetTest` compares pages that have removals with a plain list. The mutation is `removed-while-packed`. No run of 300 seeds noticed it, since it takes a deletion of a whole packed file while that very page is packed again. So it names a scripted test, `FileSetTest.aRemovalOutlastsAPageThatWasPackedBeforeIt`.

@@ -11,10 +11,11 @@ final class PageMutations {
                     "Go by the page",
                     new Edit("FileSet", "file.equals(page.fileAt(place)) ?", "true ?")),
             new Mutation(
-                    "removed-while-packed",
-                    "A packed file that a deletion removes while its page is packed again stays removed",
-                    "Go by the page",
-                    new Edit("FileSet", "removal != page.removedAt(place)", "false")),
+                            "removed-while-packed",
+                            "A packed file that a deletion removes while its page is packed again stays removed",
+                            "Go by the page",
+                            new Edit("FileSet", "removal != page.removedAt(place)", "false"))
+                    .shownBy("FileSetTest#aRemoval*"),
             new Mutation(
                     "expired-while-packed",
                     "A file that expires while its page is packed stays expired",

@@ -80,6 +80,20 @@ class FileSetTest {
         assertThat(mostPages).isGreaterThan(5);
     }
 
+    @Test
+    void aRemovalOutlastsAPageThatWasPackedBeforeIt() {
+        FileSet loose = FileSet.EMPTY
+                .add(file(0, 1).withRemovedAt(DataFile.NOT_REMOVED))
+                .add(file(1, 1).withRemovedAt(DataFile.NOT_REMOVED));
+        PackedFiles both = PackedFiles.of(loose.all().toList(), _ -> null);
+        FileSet removed = loose.packing(FilePage.of(both, 0, 2), List.of()).removePacked(List.of(1L), 3);
+        assertThat(removed.loose()).isEmpty();
+
+        FileSet packedAgain = removed.packing(FilePage.of(both, 0, 4), List.of(0L));
+
+        assertThat(packedAgain.all()).extracting(DataFile::removedAt).containsExactly(DataFile.NOT_REMOVED, 3L);
+    }
+
     private UnaryOperator<FileSet> changeOf(FileSet set, long instant) {
         DataFile old = set.find(random.nextLong(set.nextId() + 1));
         DataFile fresh = file(set.nextId(), instant).withRemovedAt(DataFile.NOT_REMOVED);
