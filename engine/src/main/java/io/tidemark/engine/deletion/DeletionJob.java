@@ -18,6 +18,7 @@ import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.FilePage;
 import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.RowCondition;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.ArrayDeque;
@@ -78,6 +79,8 @@ record DeletionJob(Term term, Folding folding, Job job) {
     }
 
     private void search(Deletion deletion, Deque<List<DataFile>> left) {
+        RowCondition condition =
+                deletion.condition().readableAt(term.agreedLevel().getAsInt());
         while (!left.isEmpty()) {
             List<List<DataFile>> wave = Stream.generate(left::remove)
                     .limit(Math.min(
@@ -85,7 +88,7 @@ record DeletionJob(Term term, Folding folding, Job job) {
                             TASKS_PER_SLOT * Math.max(1, term.board().slots())))
                     .toList();
             List<Deletion.Found> found =
-                    runAll(wave, files -> new FindMatches(deletion.condition(), files, List.of(), job.output()));
+                    runAll(wave, files -> new FindMatches(condition, files, List.of(), job.output()));
             requireRoomFor(Stream.concat(deletion().found().stream(), found.stream()));
             term.record(new DeletionAdvanced(
                     job.pin(),

@@ -55,6 +55,10 @@ public record RowCondition(
                 : new RowCondition(keys, ranges.stream().map(Range::of).toList(), null);
     }
 
+    public RowCondition readableAt(int level) {
+        return packed == null || level >= LEVEL_OF_PACKING ? this : of(keys, keyRanges(), level);
+    }
+
     public List<KeyRange> keyRanges() {
         return packed == null ? ranges.stream().map(Range::keys).toList() : unpack(packed);
     }

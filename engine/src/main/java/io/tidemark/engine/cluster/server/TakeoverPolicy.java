@@ -367,6 +367,7 @@ final class TakeoverPolicy {
                         sequencer,
                         host.board(),
                         new Lifetime(scheduler, sequencer.ended()),
+                        host.placement().membership()::agreedLevel,
                         newDeletes::readBack),
                 newDeletes,
                 timeline,
