@@ -24,4 +24,14 @@ I first threw a subclass of the SDK's exception, but the SDK builds that anew an
 
 **Test.** `S3SilenceTest` hangs nine kinds of call, beside a listing of 12 s that must succeed.
 
-**What is left.** A call to a folder whose mount hangs cannot be broken off.
+## A folder whose mount hangs
+
+A call to a folder cannot be broken off (`stores/71`), and a thread for each call would slow every lookup. So the request is answered in its place.
+While some request has waited for a second, `HungRequests` pings the folders of the main store and the log. If they answer nothing, each request that has waited 10 s and sent nothing gets 503, and its connection ends.
+Its thread goes on when the mount is back, as after a client's time-out. Until then it keeps its place in its lane, so a long hang ends in prompt refusals.
+
+**Cost.** Each request enters and leaves a map, and two pings go out twice a second beside a slow one.
+
+**Test.** `HttpServerTest.aSlowRequestIsAnsweredAfterTenSecondsOnlyIfTheStoresFolderHangs`.
+
+**What is left.** A data or upload folder is not pinged, since nothing tells which requests wait for it, and the others must go on. A reply that has begun is left to its client's time-out.

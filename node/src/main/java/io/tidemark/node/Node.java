@@ -29,6 +29,7 @@ import io.tidemark.node.cache.SharedCacheStore;
 import io.tidemark.node.cache.WorkerCacheStore;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.HttpTransport;
+import io.tidemark.node.http.HungRequests;
 import io.tidemark.node.http.PeerGate;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.http.Security;
@@ -85,6 +86,9 @@ public final class Node implements AutoCloseable {
 
     private static final Duration CANARY_INTERVAL = Duration.ofSeconds(5);
     private static final Duration LONGEST_LEAVING = Duration.ofSeconds(2);
+
+    /** Absent objects of the main store and of the log's. */
+    private static final List<String> PINGED = List.of("catalog/@ping", "log/@ping");
 
     /** What to stop, the last started first. */
     private final Deque<Runnable> stops = new ArrayDeque<>();
@@ -273,6 +277,13 @@ public final class Node implements AutoCloseable {
             reserve.fill();
             Lifetime serving = new Lifetime(scheduler);
             stops.push(serving::end);
+            List<String> inFolders = PINGED.stream()
+                    .filter(location -> Locations.isFileUri(cluster.uriOf(location)))
+                    .toList();
+            serving.repeat(
+                    "Watching for a hung mount",
+                    HungRequests.TICK,
+                    () -> http.hungRequests().tick(() -> inFolders.forEach(cluster::ping), scheduler::start));
             StaleProofs.sweepDuring(serving, cluster, scheduler);
             scheduler.after(
                     CANARY_INTERVAL,

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
@@ -52,6 +53,8 @@ final class Dispatcher extends Handler.Abstract {
             .executor(Runnable::run)
             .maximumSize(MOST_PATHS_REMEMBERED)
             .build();
+
+    final HungRequests hung = new HungRequests();
 
     private final Guard guard;
     private final Admission admission;
@@ -157,13 +160,21 @@ final class Dispatcher extends Handler.Abstract {
             RequestBody body = new RequestBody(Request.asInputStream(request), ticket);
             ReplyBody reply = new ReplyBody(response, ticket.pace);
             response.getHeaders().add(BROWSER_RULES);
+            Consumer<TidemarkException> refusal = error ->
+                    reply.preempt(() -> Failures.reportAndClose(response, Failures.replyTo(request, error, errors)));
             try {
+                if (route.lane() != Lane.INTERNAL) {
+                    hung.begin(refusal);
+                }
                 Exchange exchange = new Exchange(response, match.pathParameters(), ticket, body, reply, visit);
                 checkQuery(route, exchange);
                 visit.run(route.action(), exchange);
             } catch (RuntimeException e) {
 
                 throw body.failure().isPresent() ? body.failure().get() : e;
+            } finally {
+                hung.end(refusal);
+                reply.take();
             }
 
             reply.complete();

@@ -224,15 +224,15 @@ public final class Exchange {
     }
 
     public void setStatus(int status) {
-        response.setStatus(status);
+        reply.edit(() -> response.setStatus(status));
     }
 
     public void setHeader(String name, String value) {
-        response.getHeaders().put(name, value);
+        reply.edit(() -> response.getHeaders().put(name, value));
     }
 
     public void addCookie(String cookie) {
-        response.getHeaders().add(HttpHeader.SET_COOKIE, cookie);
+        reply.edit(() -> response.getHeaders().add(HttpHeader.SET_COOKIE, cookie));
     }
 
     public void sendJson(Object value) throws IOException {
@@ -240,13 +240,13 @@ public final class Exchange {
     }
 
     public void send(String mediaType, byte[] bytes) throws IOException {
-        response.getHeaders().put(HttpHeader.CONTENT_LENGTH, bytes.length);
+        reply.edit(() -> response.getHeaders().put(HttpHeader.CONTENT_LENGTH, bytes.length));
         stream(mediaType).write(bytes);
     }
 
     /** A body of unknown length. Flushing and closing it do nothing. */
     public OutputStream stream(String mediaType) {
-        response.getHeaders().put(HttpHeader.CONTENT_TYPE, mediaType);
+        reply.edit(() -> response.getHeaders().put(HttpHeader.CONTENT_TYPE, mediaType));
         return reply;
     }
 

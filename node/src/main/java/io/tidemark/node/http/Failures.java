@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpException;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Content;
@@ -65,6 +66,13 @@ final class Failures {
             response.getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
         }
         send(response, reply, callback);
+    }
+
+    /** For a request whose route is still running, so that its connection can take no other. */
+    static void reportAndClose(Response response, ErrorStyle.Reply reply) {
+        response.reset();
+        response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
+        send(response, reply, Callback.NOOP);
     }
 
     /** Answers the requests that Jetty itself refuses, such as one with a malformed path. */

@@ -99,6 +99,10 @@ public final class HttpServer implements AutoCloseable {
         dispatcher.explainStart(note);
     }
 
+    public HungRequests hungRequests() {
+        return dispatcher.hung;
+    }
+
     public void serve(List<Route> routes) {
         dispatcher.serve(routes);
     }

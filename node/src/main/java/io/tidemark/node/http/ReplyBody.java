@@ -9,6 +9,7 @@ import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Response;
 
 /**
@@ -23,6 +24,8 @@ final class ReplyBody extends OutputStream {
     private byte[] held = new byte[1024];
     private int heldBytes;
     private long totalBytes;
+    private boolean taken;
+    private boolean preempted;
 
     ReplyBody(Response response, ClientPace pace) {
         this.pace = pace;
@@ -55,8 +58,33 @@ final class ReplyBody extends OutputStream {
         return totalBytes;
     }
 
+    /** Lets another thread answer in the route's place, unless the route has begun to send or has ended. */
+    synchronized void preempt(Runnable answer) {
+        if (!taken) {
+            taken = true;
+            preempted = true;
+            answer.run();
+        }
+    }
+
+    /** For the route's changes to the status and the headers. */
+    synchronized void edit(Runnable change) {
+        if (!preempted) {
+            change.run();
+        }
+    }
+
+    /** Keeps the response for the route. Throws if it has been {@linkplain #preempt preempted}. */
+    synchronized void take() throws EofException {
+        taken = true;
+        if (preempted) {
+            throw new EofException("The request has been answered already");
+        }
+    }
+
     /** Sends what is held, with more to come. */
     void push() throws IOException {
+        take();
         if (!response.isCommitted() && !response.getHeaders().contains(HttpHeader.CONTENT_LENGTH)) {
             if (response.getRequest().getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_0) {
                 throw ErrorCode.INVALID.error(
@@ -69,6 +97,7 @@ final class ReplyBody extends OutputStream {
     }
 
     void complete() throws IOException {
+        take();
         send(true);
     }
 

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -480,6 +481,28 @@ class HttpServerTest {
 
     private static ConditionFactory await() {
         return Awaitility.await().atMost(Duration.ofMinutes(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlowRequestIsAnsweredAfterTenSecondsOnlyIfTheStoresFolderHangs(boolean hangs) throws Exception {
+        CompletableFuture<HttpResponse<String>> reply = start("/upload", "");
+        entered.acquire();
+        Executor pings = hangs ? _ -> {} : Runnable::run;
+
+        for (int tick = 0; tick < 20; tick++) {
+            assertThat(errorsMade).hasValue(0);
+            server.hungRequests().tick(() -> {}, pings);
+        }
+
+        assertThat(errorsMade).hasValue(hangs ? 1 : 0);
+        if (hangs) {
+            assertError(reply.join(), 503, "unavailable");
+            assertThat(reply.join().headers().firstValue("Connection")).contains("close");
+        }
+        release.complete(true);
+        assertThat(reply.join().statusCode()).isEqualTo(hangs ? 503 : 200);
+        assertThat(post("/upload", "").statusCode()).isEqualTo(200);
     }
 
     private static void assertUnavailable(Runnable call) {
