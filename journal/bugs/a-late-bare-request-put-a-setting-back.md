@@ -8,7 +8,7 @@
 
 Refusing every second change of a setting would have needed no notes, but it stops each script that raises a limit step by step.
 
-**Cost.** One put for each such request, and one small object for good. A script with no header that sets an earlier value again, or makes the same index on a table that it has made again, must send one. So must a repeat that comes after the log has been trimmed past its first attempt.
+**Cost.** One put for each such request, and one small object for good. A script with no header that sets an earlier value again, or makes the same index on a table that it has made again, must send one. A trim of the log [once refused a plain repeat too](a-trim-refused-the-repeat-of-a-setting.md).
 
 A tester of the fix found two more that reached the next table: a `clean` with `retain_seconds`, and a deletion by condition that had been rejected, which took rows. Both now leave a note too (`noCopyOfACleanupOrOfARejectedDeletionReachesTheNextTable`).
 

@@ -173,6 +173,49 @@ class RepeatedRequestsTest {
         asSeenNow().post("/indexes/i/limit", "{'max_rows_per_second': 7}").ok();
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "/indexes/i/limit | {'max_rows_per_second': 2} | {'max_rows_per_second': 3}",
+                "/input | {'missing_columns': 'refuse'} | {'missing_columns': 'null'}"
+            })
+    void aBareSettingPassesAfterATrimUntilItHasBeenAnswered(String path, String earlier, String wanted) {
+        table.write("n\n" + "1\n".repeat(1000));
+        table.post("/indexes", "{'name': 'i', 'columns': ['n'], 'max_rows_per_second': 1}")
+                .ok();
+        asSeenNow().post(path, wanted).ok();
+        JsonNode seen = table.get("").ok();
+        String beforeTheChange = seen.get("id").asText() + ":" + seen.get("instant");
+        asSeenNow().post(path, earlier).ok();
+        // This stands for any attempt that is noted and then fails.
+        table.with("Tidemark-First-Seen", beforeTheChange).post(path, wanted).fails(409, "refused");
+        trimTheLog();
+
+        table.post(path, wanted).ok();
+
+        asSeenNow().post(path, earlier).ok();
+        trimTheLog();
+        assertThat(table.post(path, wanted).invalid()).contains("late copy");
+    }
+
+    @Test
+    void aLimitOfAFinishedBuildCanBeRepeatedAfterATrim() {
+        table.write("n\n1\n");
+        table.post("/indexes", "{'name': 'i', 'columns': ['n']}").ok();
+        table.awaitOutcome("i");
+        table.post("/indexes/i/limit", "{'max_rows_per_second': 7}").ok();
+        trimTheLog();
+
+        table.post("/indexes/i/limit", "{'max_rows_per_second': 7}").ok();
+    }
+
+    private void trimTheLog() {
+        table.write("n\n2\n");
+        table.post("/clean", "{'purge': true}").ok();
+    }
+
     @Test
     void noCopyOfACleanupOrOfARejectedDeletionReachesTheNextTable() {
         Supplier<Api.Reply> clean = () -> table.post("/clean", "{'retain_seconds': 0}");

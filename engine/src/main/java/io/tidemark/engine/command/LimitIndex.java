@@ -15,7 +15,7 @@ public record LimitIndex(long index, long maxRowsPerSecond) implements Alteratio
 
     @Override
     public Optional<Predicate<Change>> wouldUndo(TableState now) {
-        return now.index(index).maxRowsPerSecond() == maxRowsPerSecond
+        return !now.index(index).building() || now.index(index).maxRowsPerSecond() == maxRowsPerSecond
                 ? Optional.empty()
                 : Optional.of(record -> record instanceof IndexLimited limited && limited.index() == index);
     }

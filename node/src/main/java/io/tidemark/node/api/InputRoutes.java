@@ -59,7 +59,7 @@ record InputRoutes(Server server) {
             changes.putAll(InputProperties.expecting(table, areRefused(request.text("missing_columns"))));
         }
         if (!changes.isEmpty()) {
-            target.alter(
+            target.set(
                     Stream.of("guessed", "declare", "missing_columns")
                             .map(request::value)
                             .toList(),

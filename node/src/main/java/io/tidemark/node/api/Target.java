@@ -81,6 +81,14 @@ record Target(
         return execute(command);
     }
 
+    /** As {@link #alter}, for a setting, which a later request can put back. */
+    void set(List<?> request, long indexId, Command command) {
+        alter(request, indexId, command);
+        if (seen == null) {
+            server.bareRequestsTo(table).noteObeyed(List.of(request, caller.requestTag()));
+        }
+    }
+
     /** Pairs with {@link #keepFromNextTable}. */
     void refuseIfMeantForEarlierTable(List<?> request) {
         if (seen == null

@@ -13,8 +13,15 @@ final class RecentRecords {
 
     private RecentRecords() {}
 
-    /** As {@link Timeline#mayHaveRecorded}, up to this head. */
-    static boolean mayInclude(TableLog log, Scheduler scheduler, Head end, long after, Predicate<Change> wanted) {
+    enum Finding {
+        FOUND,
+        ABSENT,
+        /** What is left of that part of the log has no such record. */
+        TRIMMED
+    }
+
+    /** Looks between the instant and this head. */
+    static Finding search(TableLog log, Scheduler scheduler, Head end, long after, Predicate<Change> wanted) {
         // Each record takes at least one instant.
         long unread = end.state().instant() - after;
         long slot = end.slot();
@@ -27,19 +34,20 @@ final class RecentRecords {
             for (Optional<byte[]> bytes : scheduler.map(slots, PARALLEL_READS, log::read)) {
                 Batch batch = bytes.isEmpty() ? null : TableLog.decode(bytes.get(), log.slot(slot));
                 // A deposed sequencer may have filled a trimmed slot.
-                if (batch == null
-                        || !batch.token().equals(token)
-                        || batch.changes().reversed().stream().limit(unread).anyMatch(wanted)) {
-                    return true;
+                if (batch == null || !batch.token().equals(token)) {
+                    return Finding.TRIMMED;
+                }
+                if (batch.changes().reversed().stream().limit(unread).anyMatch(wanted)) {
+                    return Finding.FOUND;
                 }
                 unread -= batch.changes().size();
                 if (unread <= 0) {
-                    return false;
+                    return Finding.ABSENT;
                 }
                 token = batch.previousToken();
                 slot--;
             }
         }
-        return false;
+        return Finding.ABSENT;
     }
 }

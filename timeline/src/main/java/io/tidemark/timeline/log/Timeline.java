@@ -187,7 +187,12 @@ public final class Timeline {
 
     /** Whether such a record lies between the instant and the known head. True too if that part of the log is trimmed. */
     public boolean mayHaveRecorded(Predicate<Change> wanted, long afterInstant) {
-        return RecentRecords.mayInclude(log, scheduler, known(), afterInstant, wanted);
+        return RecentRecords.search(log, scheduler, known(), afterInstant, wanted) != RecentRecords.Finding.ABSENT;
+    }
+
+    /** As {@link #mayHaveRecorded}, for the part of the log that is not trimmed. */
+    public boolean stillShows(Predicate<Change> wanted, long afterInstant) {
+        return RecentRecords.search(log, scheduler, known(), afterInstant, wanted) == RecentRecords.Finding.FOUND;
     }
 
     /** An instant that this server had reached before it restarted, and has since found the log to lack. */

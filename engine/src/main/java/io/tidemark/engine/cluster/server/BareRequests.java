@@ -16,9 +16,14 @@ import java.util.regex.Pattern;
  * What the first copy found of each alteration that does not say what its sender has seen. That stands in for
  * {@code Tidemark-First-Seen}. The notes go by the table's name, since a copy may outlast its table.
  *
- * <pre>catalog/@bare/NAME/DIGEST = SUBJECT:INSTANT</pre>
+ * <pre>
+ * catalog/@bare/NAME/DIGEST = SUBJECT:INSTANT
+ * catalog/@bare/NAME/DIGEST.obeyed
+ * </pre>
  */
 public record BareRequests(ObjectStore store, Timeline timeline, TableState table) {
+    private static final String OBEYED = ".obeyed";
+
     /**
      * Whether an equal request came before, and this one would reach another table or index than that did, or undo a later change.
      *
@@ -27,8 +32,30 @@ public record BareRequests(ObjectStore store, Timeline timeline, TableState tabl
      */
     public boolean mayBeLateCopy(List<?> request, long indexId, Command command) {
         String note = noteOf(request);
-        return !store.putIfAbsent(note, sight(indexId).getBytes(StandardCharsets.UTF_8))
-                && !undoesNothingSince(new String(store.get(note), StandardCharsets.UTF_8), indexId, command);
+        if (store.putIfAbsent(note, sight(indexId).getBytes(StandardCharsets.UTF_8))) {
+            return false;
+        }
+        String sight = new String(store.get(note), StandardCharsets.UTF_8);
+        if (undoesNothingSince(sight, indexId, command)) {
+            return false;
+        }
+        // A client that has had no answer is still trying, and a trim of the log alone is no reason to refuse it.
+        return store.stat(note + OBEYED).isPresent()
+                || instantIn(sight, indexId)
+                        .map(first -> logShowsWhatItWouldUndo(command, first))
+                        .orElse(true);
+    }
+
+    /** Call it before the client hears that its setting has been made. */
+    public void noteObeyed(List<?> request) {
+        store.putIfAbsent(noteOf(request) + OBEYED, new byte[0]);
+    }
+
+    private boolean logShowsWhatItWouldUndo(Command command, long afterInstant) {
+        return command instanceof Alteration change
+                && change.wouldUndo(timeline.known().state())
+                        .filter(undone -> timeline.stillShows(undone, afterInstant))
+                        .isPresent();
     }
 
     /** For a request that may be repeated in this table, but not in the next of its name. */
