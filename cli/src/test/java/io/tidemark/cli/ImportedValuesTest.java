@@ -97,6 +97,38 @@ class ImportedValuesTest {
     }
 
     @Test
+    void norThoseOfTextFiles() throws IOException {
+        shell.ok("table create texts pence:long id:long --key id");
+        note("texts/region=uk/a.csv", "id,pence\n1,1\n2,1\n2,2\n");
+        note("texts/region=uk/b.csv", "id,pence\n1,2\n");
+        note("texts/region=de/a.csv", "id,pence\n3,2\n");
+        note("texts/region=fr/a.jsonl", "{'id': 1, 'pence': 3}");
+        Path parquet = save("texts/region=es/a", "pence:long id:long", "{\"id\":2}");
+        String write = "write texts lake/texts/region=uk/a.csv lake/texts/region=de/a.csv ";
+
+        shell.fails(ExitCode.INVALID, write + "lake/texts/region=fr/a.jsonl", "uk/a.csv", "fr/a.jsonl", "share a key");
+        shell.fails(ExitCode.INVALID, write + parquet, "uk/a.csv", "es/a.parquet", "share a key");
+        assertThat(shell.rows("scan texts")).isEmpty();
+
+        shell.ok(write + "lake/texts/region=uk/b.csv");
+        assertThat(shell.rows("scan texts")).containsExactly("2,1", "2,2", "2,3");
+    }
+
+    @Test
+    void twoDotsAfterALinkLeadToTheFolderAboveItsTarget() throws IOException {
+        save("dots/a", "id:long", "{\"id\":1}");
+        Path meant = save("dots/day/a", "id:long", "{\"id\":2}");
+        Files.createSymbolicLink(folder.resolve("lake/dots/bin"), Files.createDirectory(meant.resolveSibling("bin")));
+
+        shell.ok("import dots lake/dots/bin/../a.parquet");
+        shell.ok("write dots lake/dots/./bin/../bin/../a.parquet");
+        shell.ok("export dots lake/dots/bin/../exported");
+
+        assertThat(shell.rows("scan dots")).containsExactly("2", "2");
+        assertThat(meant.resolveSibling("exported")).isDirectory();
+    }
+
+    @Test
     @EnabledOnOs(OS.LINUX)
     void aWriteReadsAnOpenFileThatHasLostItsName() throws IOException {
         shell.ok("table create nameless id:long");

@@ -2,9 +2,12 @@ package io.tidemark.store;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.store.s3.S3Address;
+import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.regex.Pattern;
 
 /** The rules for the two kinds of location: keys of the store's own objects, and URIs of files taken in place. */
@@ -132,5 +135,22 @@ public final class Locations {
     /** A store's address without its endpoint and its encryption. */
     public static String withoutOptions(String address) {
         return isS3Uri(address) ? address.replaceFirst("\\?.*", "") : address;
+    }
+
+    /** An absolute path to the same file. It keeps its links, except that {@code link/..} is the folder above the link's target. */
+    public static Path withoutDots(Path typed) {
+        Path absolute = typed.toAbsolutePath();
+        Path reached = Objects.requireNonNull(absolute.getRoot());
+        try {
+            for (Path name : absolute) {
+                boolean leavesLink = name.toString().equals("..") && Files.isSymbolicLink(reached);
+                reached = (leavesLink ? reached.toRealPath() : reached)
+                        .resolve(name)
+                        .normalize();
+            }
+        } catch (IOException e) {
+            throw ErrorCode.INVALID.error("Invalid path " + typed + ": the link " + reached + " cannot be followed", e);
+        }
+        return reached;
     }
 }

@@ -17,6 +17,7 @@ import io.tidemark.format.text.InputRules;
 import io.tidemark.format.text.MediaType;
 import io.tidemark.format.text.RowInput;
 import io.tidemark.store.FolderStore;
+import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -98,7 +99,7 @@ public record InputFile(Terminal terminal, String name, MediaType type, CsvOptio
     }
 
     private Path path() {
-        return terminal.folder().resolve(name).normalize();
+        return Locations.withoutDots(terminal.folder().resolve(name));
     }
 
     private boolean isRegularFile() {

@@ -51,7 +51,8 @@ public final class ExportCommand extends TableBoundCommand {
         URI address = StoreConfig.address(
                 Locations.hasScheme(folder)
                         ? folder
-                        : terminal().folder().resolve(folder).toString());
+                        : Locations.withoutDots(terminal().folder().resolve(folder))
+                                .toString());
         try (SystemScheduler scheduler = new SystemScheduler();
                 ObjectStore source = Stores.open(client.storeConfig());
                 ObjectStore target = Stores.openPlain(address)) {

@@ -66,11 +66,7 @@ public final class FollowTable extends TableBoundCommand {
                     name,
                     Locations.hasScheme(delta)
                             ? delta
-                            : Path.of(delta)
-                                    .toAbsolutePath()
-                                    .normalize()
-                                    .toUri()
-                                    .toString(),
+                            : Locations.withoutDots(Path.of(delta)).toUri().toString(),
                     retention);
         }
         if (delta != null || source == null) {

@@ -171,6 +171,8 @@ public final class ImportCommand extends CommittingCommand {
     private String uriOf(String place) {
         return Locations.hasScheme(place)
                 ? place
-                : terminal().folder().resolve(place).normalize().toUri().toString();
+                : Locations.withoutDots(terminal().folder().resolve(place))
+                        .toUri()
+                        .toString();
     }
 }

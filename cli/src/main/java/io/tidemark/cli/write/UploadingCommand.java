@@ -139,13 +139,16 @@ abstract class UploadingCommand extends CommittingCommand {
         if (kind == PartKind.ROWS && !unclear.isEmpty()) {
             onUnknownLevels.accept(unclear);
         }
+        SiblingKeys siblings = new SiblingKeys(
+                writer.columns(), keyed && kind == PartKind.ROWS ? writer.columns(PartKind.DELETES) : List.of(), files);
         List<String> parts = new ArrayList<>();
         try (SystemScheduler scheduler = new SystemScheduler()) {
             for (InputFile file : files) {
                 Omissions omissions = new Omissions(said);
                 InputRules ofFile = (keyed ? rules.reportingTo(omissions) : rules).after(said);
-                try (Stream<Object[]> read =
-                        file.rows(writer.columns(kind), scheduler, ofFile, onDurations.andThen(omissions::addUnits))) {
+                try (Stream<Object[]> read = siblings.watching(
+                        file,
+                        file.rows(writer.columns(kind), scheduler, ofFile, onDurations.andThen(omissions::addUnits)))) {
                     List<String> written = uploadRows(writer, kind, read, omissions);
                     List<String> leftOut = writer.columns(kind).stream()
                             .filter(omissions::isOfAllRows)
@@ -158,6 +161,7 @@ abstract class UploadingCommand extends CommittingCommand {
                 }
             }
         }
+        siblings.requireNoneShared();
         return parts;
     }
 

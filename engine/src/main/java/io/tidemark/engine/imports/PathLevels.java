@@ -100,6 +100,14 @@ public final class PathLevels {
                         .toList();
     }
 
+    /** The levels above a file that no column takes, however it is reached. */
+    public static Set<String> lostIn(Schema schema, List<String> locations) {
+        return locations.stream()
+                .flatMap(file -> levelsWithNoColumn(schema, file).stream())
+                .map(String::valueOf)
+                .collect(Collectors.toSet());
+    }
+
     /** Returns whether any was new, and refuses a second value of one level. */
     private static boolean addValues(Schema schema, List<String> files, Set<String> passed) {
         boolean grown = false;
