@@ -204,7 +204,7 @@ class RepeatedRequestsTest {
     void aLimitOfAFinishedBuildCanBeRepeatedAfterATrim() {
         table.write("n\n1\n");
         table.post("/indexes", "{'name': 'i', 'columns': ['n']}").ok();
-        table.awaitOutcome("i");
+        table.post("/indexes/i/abort", "").ok();
         table.post("/indexes/i/limit", "{'max_rows_per_second': 7}").ok();
         trimTheLog();
 
