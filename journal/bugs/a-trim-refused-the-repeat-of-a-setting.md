@@ -1,9 +1,9 @@
 # A trim of the log refused the repeat of a setting
 
-**Found by** the history check on MinIO, in the first of a series of runs on bd6330c8, so it could have failed CI. A client with no header repeated a build's limit through 30 s of faults. Its last attempt got `invalid`, as a possible late copy, though nobody had set another limit.
+**Found by** the history check, in two of about twenty runs on bd6330c8, so it could have failed CI. A client with no header repeated a build's limit through 30 s of faults. Its last attempt got `invalid`, as a possible late copy, though nobody had set another limit.
 
 **Cause.** [The guard against late copies](a-late-bare-request-put-a-setting-back.md) searches the log from the instant that the first copy found. A purge had just trimmed that part, and a trimmed log counted as a change. We had recorded that as a cost, but the judge is right: the client had only done what a 503 asks for.
-A sibling needed no fault. A limit of a finished build records nothing, so its repeat never matched the stored limit, and was refused after any trim.
+A sibling, which the second run also showed, needed no fault. A limit of a finished build records nothing, so its repeat never matched the stored limit, and was refused after any trim.
 
 **Fix.** The server notes that it has obeyed such a request before it answers. Until then, only a record that the log still has can refuse a repeat. A limit of a finished build undoes nothing.
 
