@@ -6,6 +6,7 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -77,10 +78,15 @@ public final class SlotCopies {
     }
 
     void forgetThrough(long slot) {
-        store.delete(store.list(folder, Integer.MAX_VALUE).stream()
+        store.delete(through(slot));
+    }
+
+    /** With the drafts and the marks of holes. They outlive their slots if a trim is cut short, or if they land late. */
+    List<String> through(long slot) {
+        return store.list(folder, Integer.MAX_VALUE).stream()
                 .filter(found -> !isClaim(found.size()) && isThrough(slot, found.location()))
                 .map(ObjectInfo::location)
-                .toList());
+                .toList();
     }
 
     boolean isThrough(long slot, String location) {

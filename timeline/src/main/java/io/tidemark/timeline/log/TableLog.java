@@ -313,6 +313,7 @@ public final class TableLog {
         long firstSlot = kept.isEmpty() ? checkpointed.getMax() + 1 : kept.getFirst();
         return kept.size() <= mostSlots
                 && checkpointed.getMin() >= firstSlot - 1
+                && copies().through(firstSlot - 1).isEmpty()
                 && kept.stream()
                         .allMatch(slot -> read(slot)
                                 .map(bytes -> changes(slot, bytes).stream().allMatch(test))

@@ -38,6 +38,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogTest {
     private static final String SLOT_3 = "log/t1/slots/0000000000000003";
@@ -53,6 +55,25 @@ class LogTest {
     @AfterEach
     void stop() {
         scheduler.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "drafts/token-"})
+    void aCopyOrDraftThatOutlivesItsSlotStillCountsAsPartOfTheLog(String kind) {
+        ObjectStore alone = new MemoryStore();
+        TableLog log = new TableLog(alone, "t1");
+        log.create(Fixtures.HEADER, 0);
+        Head head = new Timeline(log, scheduler).fresh();
+        log.writeCheckpoint(head);
+        log.copies().claim(0);
+        log.trimThrough(head.slot());
+        assertThat(log.holdsOnly(_ -> false, 9)).isTrue();
+
+        alone.put(log.nearWitness().folder() + SlotCopies.FOLDER + kind + TableLog.digits(head.slot()), new byte[99]);
+
+        assertThat(log.holdsOnly(_ -> false, 9)).isFalse();
+        log.trimThrough(head.slot());
+        assertThat(log.holdsOnly(_ -> false, 9)).isTrue();
     }
 
     @Test
