@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -51,6 +52,7 @@ final class FilePairs {
     private final SourceHead head;
     private final long instant;
     private final SourceComparison.Depth depth;
+    private final Predicate<@Nullable DataFile> wanted;
     private final FilesByLocation files;
     private final Roaring64NavigableMap taken = new Roaring64NavigableMap();
     private final Findings findings = new Findings();
@@ -62,13 +64,18 @@ final class FilePairs {
     private final List<Findings.Match> waiting = new ArrayList<>();
     private final List<ShuffledRows> sifted = new ArrayList<>();
 
-    /** @param deletes all of the snapshot's */
+    /**
+     * @param wanted the table's files to compare. It gets null for an entry that the table lacks.
+     * @param deletes all of the snapshot's
+     */
     FilePairs(
             CensusTakers takers,
             SourceHead head,
             long instant,
             SourceComparison.Depth depth,
+            Predicate<@Nullable DataFile> wanted,
             Collection<SourceFile> deletes) {
+        this.wanted = wanted;
         this.takers = takers;
         this.state = takers.state();
         this.head = head;
@@ -139,12 +146,12 @@ final class FilePairs {
     /** It tries the live files first, since they match fewer entries. */
     private Couple couple(TakeCensus.Entry entry) {
         SourceFile listed = entry.file();
-        Provenance wanted = Objects.requireNonNull(state.following()).spelled()
+        Provenance sought = Objects.requireNonNull(state.following()).spelled()
                 ? listed.provenance()
                 : listed.provenance().withSpelling(0);
         Optional<DataFile> held = files.at(listed.location())
                 .filter(file -> file.visibleAt(instant) && !taken.contains(file.id()))
-                .filter(file -> !(state.provenanceOf(file.id()) instanceof Provenance known) || known.equals(wanted))
+                .filter(file -> !(state.provenanceOf(file.id()) instanceof Provenance known) || known.equals(sought))
                 .min(Comparator.comparing(DataFile::removed))
                 .map(file -> state.file(file.id()));
         held.ifPresent(file -> taken.addLong(file.id()));
@@ -160,8 +167,9 @@ final class FilePairs {
     /** Adds the tasks for those that need a read, and their couples in the same order. */
     private void plan(
             List<Couple> some, Map<Integer, SourceFile> deletes, List<Couple> couples, List<CompareFiles> tasks) {
-        Map<Boolean, List<Couple>> byNeed =
-                some.stream().collect(Collectors.partitioningBy(couple -> needsRead(couple.pair)));
+        Map<Boolean, List<Couple>> byNeed = some.stream()
+                .filter(couple -> wanted.test(couple.pair.held()))
+                .collect(Collectors.partitioningBy(couple -> needsRead(couple.pair)));
         byNeed.getOrDefault(false, List.of())
                 .forEach(couple -> findings.add(matchOf(couple, CompareFiles.Counts.NONE)));
         double rowsPerTask = takers.rowsPerTask((double) state.files().live().rows(), 1.0 / 4, 4);

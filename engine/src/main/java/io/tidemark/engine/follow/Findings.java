@@ -45,6 +45,8 @@ public final class Findings {
     /** By location. A removed file has no provenance, so two entries of one path may each have got the other's. */
     private final Map<String, List<Match>> heldBack = new LinkedHashMap<>();
 
+    private final Set<Long> uncompared = new TreeSet<>();
+
     private boolean same = true;
     private long missing;
     private long extra;
@@ -64,6 +66,11 @@ public final class Findings {
     /** The table's. Null if it has seen none of its files. */
     public @Nullable Long liveRows() {
         return liveRows;
+    }
+
+    /** The ids of the files that were left out, since they cannot be read. */
+    public Set<Long> uncompared() {
+        return uncompared;
     }
 
     /** The first few, for people. */

@@ -16,7 +16,9 @@ import io.tidemark.timeline.change.FollowingTroubled;
 import io.tidemark.timeline.change.SchemaFollowed;
 import io.tidemark.timeline.change.SourceCompared;
 import io.tidemark.timeline.change.SourceNoted;
+import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -113,6 +115,7 @@ public final class Follower {
     private volatile @Nullable Long askedNanos;
     private long takenInNanos;
     private boolean triedExactPaths;
+    private boolean lackedDeletesInThisTerm;
     private volatile long polledNanos;
     private volatile boolean lookFailed;
     private volatile boolean unnamed;
@@ -587,6 +590,7 @@ public final class Follower {
             takenInNanos = term.scheduler().nanoTime();
         }
         if (following().unappliedKey() instanceof List<Integer> key) {
+            lackedDeletesInThisTerm = true;
             boolean due = firstDeletesWanted
                     || IndexedDeletes.canServe(term.state(), Set.of(key))
                     || term.scheduler().since(takenInNanos).compareTo(WAIT_FOR_A_BUILD) > 0;
@@ -603,6 +607,7 @@ public final class Follower {
         if (Following.lacksDeletes(term.state())) {
             mirror.applyFirstDeletes(head);
         }
+        noteSoundFirstDeletes();
         if (withLostDeletes.get() instanceof Set<Long> ids) {
             mirror.retake(head, ids);
             withLostDeletes.compareAndSet(ids, null);
@@ -618,6 +623,16 @@ public final class Follower {
         }
         outdated.expire();
         reusedNames.settle(head);
+    }
+
+    /** A table gets its first deletes once, and an earlier release lost only those that it logged. */
+    private void noteSoundFirstDeletes() {
+        TableState state = term.state();
+        if (Following.hasUnprovenFirstDeletes(state)
+                && !Following.lacksDeletes(state)
+                && (lackedDeletesInThisTerm || state.tail().log().sourceKey() == null)) {
+            term.record(TableAltered.noting(HeaderNote.SOUND_FIRST_DELETES, true));
+        }
     }
 
     /** An index knows its field by the id, so it fails as after a drop, and does not pass to the field that gets that id. */

@@ -1,5 +1,6 @@
 package io.tidemark.engine.follow;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
@@ -10,6 +11,7 @@ import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.source.Census;
 import io.tidemark.engine.source.SourceHead;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceSnapshot;
@@ -18,13 +20,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares an instant of a followed table with a {@link Census} of its snapshot. Any server can. */
 public final class SourceComparison {
     private static final int FILES_PER_SHARE = 20_000;
     private static final int SHARES_AT_ONCE = 4;
+    private static final int LOOKS_AT_ONCE = 32;
 
     public enum Depth {
         /** Opens the files that have deletes or are said to be empty. */
@@ -53,6 +62,49 @@ public final class SourceComparison {
 
     /** Empty if the source no longer has the instant's snapshot. */
     public Optional<Findings> compare(SourceHead head, long instant, Depth depth) {
+        return compare(head, instant, depth, _ -> true);
+    }
+
+    /** Compares the deletes of an instant. If a file stands in the way, it makes do with those needed ones that can be read. */
+    public Optional<Findings> compareAtLeast(SourceHead head, long instant, Predicate<DataFile> needed) {
+        try {
+            return compare(head, instant, Depth.DELETES);
+        } catch (TidemarkException e) {
+            if (!Mirror.mayLast(e)) {
+                throw e;
+            }
+            Set<Long> unreadable = unreadableAmong(state.filesAt(instant).filter(needed), e);
+            Optional<Findings> found = compare(
+                    head,
+                    instant,
+                    Depth.DELETES,
+                    file -> file != null && needed.test(file) && !unreadable.contains(file.id()));
+            found.ifPresent(findings -> findings.uncompared().addAll(unreadable));
+            return found;
+        }
+    }
+
+    /** A failure names only one of them. */
+    private Set<Long> unreadableAmong(Stream<DataFile> files, TidemarkException failure) {
+        Predicate<String> isUnreadable = location -> (failure instanceof DamagedObjectException damage
+                        && damage.location().equals(location))
+                || Presence.ofBytes(node.store(), location) != Presence.THERE;
+        return files.gather(Gatherers.windowFixed(FILES_PER_SHARE))
+                .flatMap(some -> node
+                        .scheduler()
+                        .map(
+                                some,
+                                LOOKS_AT_ONCE,
+                                file -> Optional.of(file.id())
+                                        .filter(_ ->
+                                                isUnreadable.test(file.source().location())))
+                        .stream())
+                .flatMap(Optional::stream)
+                .collect(Collectors.toSet());
+    }
+
+    private Optional<Findings> compare(
+            SourceHead head, long instant, Depth depth, Predicate<@Nullable DataFile> wanted) {
         Map.Entry<Long, Snapshot> held = state.snapshots().floorEntry(instant);
         if (held == null || held.getValue().id() == SourceSnapshot.NO_ID) {
             return Optional.of(new Findings());
@@ -62,7 +114,7 @@ public final class SourceComparison {
         }
         long id = held.getValue().id();
         try {
-            return head.find(id).map(snapshot -> compare(head, snapshot, instant, depth));
+            return head.find(id).map(snapshot -> compare(head, snapshot, instant, depth, wanted));
         } catch (TidemarkException e) {
             if (Mirror.mayLast(e) && (wasVacuumed(id, e) || look().find(id).isEmpty())) {
                 return Optional.empty();
@@ -117,7 +169,8 @@ public final class SourceComparison {
         return takers.areWorkers();
     }
 
-    private Findings compare(SourceHead head, SourceSnapshot snapshot, long instant, Depth depth) {
+    private Findings compare(
+            SourceHead head, SourceSnapshot snapshot, long instant, Depth depth, Predicate<@Nullable DataFile> wanted) {
         FilePairs pairs = null;
         for (List<TakeCensus> some : Groups.ofSize(census(head, true, snapshot), SHARES_AT_ONCE)) {
             List<TakeCensus.Found> shares = take(head, snapshot, some);
@@ -127,6 +180,7 @@ public final class SourceComparison {
                         head,
                         instant,
                         depth,
+                        wanted,
                         shares.getFirst().deletes().values());
             }
             pairs.compare(shares);

@@ -7,12 +7,14 @@ import io.tidemark.core.NoRoomException;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.liveness.Address;
 import io.tidemark.format.schema.RowSize;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,7 @@ final class ResumingRows extends Lookahead<Row> {
     /** Held while a row is read. Other reads only try it. */
     private final Lock reading = new ReentrantLock();
 
+    private LongConsumer checkOfFiles = _ -> {};
     private long rowsRead;
     private @Nullable Sighting sighting;
     private TableState state;
@@ -80,6 +83,12 @@ final class ResumingRows extends Lookahead<Row> {
         this.start = start;
     }
 
+    /** Before the first row. The check gets the id of each row's file. */
+    ResumingRows checking(LongConsumer check) {
+        checkOfFiles = check;
+        return this;
+    }
+
     @Override
     protected @Nullable Row read() {
         Row row = null;
@@ -87,7 +96,11 @@ final class ResumingRows extends Lookahead<Row> {
         try {
             rowsRead++;
             releaseRow();
-            row = readPatiently();
+            Row found = readPatiently();
+            if (found != null) {
+                checkOfFiles.accept(Address.fileId(found.address()));
+            }
+            row = found;
             return row;
         } finally {
             if (row == null) {

@@ -27,9 +27,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -164,7 +165,7 @@ public final class TableReader {
                         _ -> Condition.equalTo(value),
                         null,
                         rehearsed(index.spec()).withLimit(1),
-                        (_, _) -> {})) {
+                        (_, _) -> _ -> {})) {
                     var unused = answer.hasNext();
                 }
             }
@@ -225,7 +226,12 @@ public final class TableReader {
         ReadTrace trace = new ReadTrace(options.explain());
         ResumingRows.Query query = (now, after, room) -> scanned(now, after, columns, options.limit(), room, trace);
         return new Answer(
-                start, columns, options, trace, new ResumingRows(readers.scheduler(), recovery, query, state, start));
+                start,
+                columns,
+                options,
+                trace,
+                new ResumingRows(readers.scheduler(), recovery, query, state, start)
+                        .checking(source.checkOfDeletes(state, start.instant())));
     }
 
     private Iterator<Row> scanned(
@@ -256,6 +262,7 @@ public final class TableReader {
                 asked -> begin(indexName, condition, files, asked, (state, question) -> {
                     checkUnits(state, question);
                     noteDemand(state, question);
+                    return source.checkOfDeletes(state, question.start().instant());
                 }));
     }
 
@@ -277,20 +284,20 @@ public final class TableReader {
                 Stream.concat(question.columns().stream(), question.index().terms().sources().stream()));
     }
 
+    /** @param check of the question, which returns that of the rows' files */
     private Answer begin(
             String indexName,
             Function<List<Column>, Condition> condition,
             @Nullable LongPredicate files,
             ReadOptions options,
-            BiConsumer<TableState, Question> check) {
+            BiFunction<TableState, Question, LongConsumer> check) {
         KeptFetches fetches = new KeptFetches(maps::fetch);
         return new SpeculativeLookup(source, fresh -> {
                     TableState state = options.maxLag().isZero() || options.namedInstant() != null
                             ? fresh
                             : news.loadedWithin(options.maxLag(), fresh, indexName);
                     Question question = question(state, indexName, condition, files, options);
-                    check.accept(state, question);
-                    return answer(state, question, options, fetches);
+                    return answer(state, question, options, fetches, check.apply(state, question));
                 })
                 .answer(options, known -> cheapToLose(question(known, indexName, condition, files, options)));
     }
@@ -300,7 +307,8 @@ public final class TableReader {
         return question.ranges().oneKey() && !question.needsNoValues();
     }
 
-    private Answer answer(TableState state, Question question, ReadOptions options, KeptFetches fetches) {
+    private Answer answer(
+            TableState state, Question question, ReadOptions options, KeptFetches fetches, LongConsumer checkOfFiles) {
         ReadTrace trace = new ReadTrace(options.explain());
         ResumingRows.Query query = new ResumingRows.Query() {
             private final Detour detour = new Detour(readers.store().health());
@@ -350,7 +358,7 @@ public final class TableReader {
                 question.columns(),
                 options,
                 trace,
-                new ResumingRows(readers.scheduler(), recovery, query, state, question.start()));
+                new ResumingRows(readers.scheduler(), recovery, query, state, question.start()).checking(checkOfFiles));
     }
 
     /** Counts the rows that {@link #lookup} would return. */
@@ -381,6 +389,7 @@ public final class TableReader {
     /** By file id, the positions that are dead at an instant. The files must be in id order, and in the table then. */
     public Map<Long, RoaringBitmap> deadPositions(List<DataFile> files, long at) {
         TableState state = source.fresh();
+        files.stream().mapToLong(DataFile::id).forEach(source.checkOfDeletes(state, at));
         return views.recovering(
                 isLarge(state) ? views.settled(state, at, false) : state, at, view -> deadPositions(view, files));
     }

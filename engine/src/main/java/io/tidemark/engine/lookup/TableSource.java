@@ -7,6 +7,7 @@ import io.tidemark.format.tail.FreshHashes;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a reader needs from the server that follows its table. */
@@ -63,6 +64,11 @@ public interface TableSource {
 
     /** Returns once the instants that need this object have expired, if a followed table has rightly lost it. */
     default void explainLostFile(String location) {}
+
+    /** It gets the id of each live row's file, and throws {@code unavailable} if a followed table may lack deletes of that file. */
+    default LongConsumer checkOfDeletes(TableState state, long instant) {
+        return _ -> {};
+    }
 
     /** The oldest instant that is known to have all the commits which a followed table's source had acknowledged that long ago. */
     default long oldestInstantWithin(Duration lag) {

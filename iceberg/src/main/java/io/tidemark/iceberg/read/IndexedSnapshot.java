@@ -96,7 +96,7 @@ final class IndexedSnapshot {
             }
             long at = server.source(state).instantOf(query.snapshotId());
             TableState now = server.table(state.name());
-            if (!now.id().equals(state.id())) {
+            if (!now.id().equals(state.id()) || !server.source(state).hasRightDeletes(at)) {
                 return Optional.empty();
             }
             Filter filter = Filters.of(

@@ -108,6 +108,12 @@ final class ScriptedMutations {
                             new Edit("InheritedDeletes", "state.tail().log().sourceKey() != null", "false"))
                     .shownBy("FollowedUpsertsTest#untilThen*"),
             new Mutation(
+                            "follow-uncompared-file",
+                            "No row is given of a file that may lack deletes and cannot be compared",
+                            "Give it",
+                            new Edit("InheritedDeletes", "if (verdict.unproven.test(id))", "if (false)"))
+                    .shownBy("FollowedUpsertsTest#aFileThatCannot*"),
+            new Mutation(
                             "follow-ahead-of-a-cleanup",
                             "A snapshot that was read ahead is recorded only once the source has lost all before it",
                             "Record it at once",

@@ -3,12 +3,16 @@ package io.tidemark.simulation.reports;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.isolation.Writers;
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.Count;
+import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.source.ModelSource;
@@ -241,10 +245,7 @@ class FollowedUpsertsTest {
             if (spoiled) {
                 writer.amend();
             }
-            story.cluster.servers().stream()
-                    .filter(server -> story.state().leader().url().contains(server.name()))
-                    .forEach(story.client::through);
-            story.client.execute(new ForgetComparison());
+            forgetComparison(story);
 
             long read = story.client.ask("read", (server, _) -> {
                 server.source(Cluster.TABLE).catchUp();
@@ -254,6 +255,98 @@ class FollowedUpsertsTest {
             assertThat(read > inherited).as("mended").isEqualTo(spoiled);
             story.await("the comparison", () -> story.state().following().comparedAt() > 0);
         });
+    }
+
+    @Test
+    void aTableWhoseFirstDeletesThisReleaseBringsIsNeverSuspect() {
+        tell(this::upsertOneRow, (story, writer) -> {
+            assertThat(Following.lacksDeletes(story.state())).isTrue();
+            forgetComparison(story);
+            story.build(Layout.HASH, "id");
+            long first = story.state().instant();
+            assertThat(loggedDeletes(story)).isEqualTo(1);
+            upsert(story, writer);
+            story.cleanAll();
+            story.await("the comparison", () -> story.state().following().comparedAt() > first);
+
+            assertThat(afterTheUpgrade(story.state()).comparedAt()).isPositive();
+        });
+    }
+
+    @Test
+    void aFileThatCannotBeComparedHoldsUpOnlyItsOwnRows() {
+        tellOfInheritedDeletes((story, _) -> {
+            story.cluster.faults().hide(story.state().file(0).source().location(), Duration.ofMinutes(5));
+            forgetComparison(story);
+
+            assertThat(countOf(story, "p" + ROWS_PER_FILE * 2, null)).isEqualTo("1");
+            assertThat(countOf(story, "p" + (ROWS_PER_FILE + 1), null))
+                    .as("a file with a vector that can be compared")
+                    .isEqualTo("1");
+            assertThat(countOf(story, "p1", null)).contains("may have lost deletes");
+
+            story.client.process().sleep(Duration.ofMinutes(6));
+            assertThat(countOf(story, "p1", null)).isEqualTo("1");
+        });
+    }
+
+    @Test
+    void aSnapshotThatTheSourceHasExpiredHoldsUpOnlyTheFilesThatMayLackDeletes() {
+        tellOfInheritedDeletes((story, writer) -> {
+            long earlier = story.state().instant();
+            upsert(story, writer);
+            story.cluster.source().expireAllBut(1);
+            // The sequencer's own comparison, which would expire that instant, fails meanwhile.
+            story.cluster.faults().hide(story.state().file(FILES - 1).source().location(), Duration.ofMinutes(5));
+            forgetComparison(story);
+
+            assertThat(countOf(story, "p0", earlier)).isEqualTo("1");
+            assertThat(countOf(story, "p" + ROWS_PER_FILE * 2, earlier)).isEqualTo("1");
+            assertThat(countOf(story, "p1", earlier)).contains("may have lost deletes");
+            story.client.process().sleep(Duration.ofMinutes(6));
+        });
+    }
+
+    /** The first two files have vectors, and a count by the sorted index reads no file. */
+    private void tellOfInheritedDeletes(BiConsumer<Story, SourceWriter> script) {
+        tell((story, writer) -> {
+            story.build(Layout.HASH, "id");
+            story.client.execute(
+                    new CreateIndex(new IndexPlanned("sorted", "sorted", List.of("id"), Layout.SORTED, 0)));
+            writer.deleteEverywhere(List.of("p" + ROWS_PER_FILE));
+            upsert(story, writer);
+            story.awaitIndexes();
+            story.cleanAll();
+            assertThat(story.state().retainedFiles(FileTrait.WITH_VECTOR)).hasSize(2);
+            upsert(story, writer);
+            story.awaitIndexes();
+            script.accept(story, writer);
+        });
+    }
+
+    /** As a request does it. Gives the message of a refusal. */
+    private static String countOf(Story story, String id, Long at) {
+        return story.client.ask("count", (server, _) -> {
+            try {
+                server.source(Cluster.TABLE).catchUp();
+                Count count = server.reader(Cluster.TABLE)
+                        .count(
+                                "sorted",
+                                _ -> Condition.equalTo(id),
+                                at == null ? ReadOptions.LATEST : ReadOptions.LATEST.withAt(at));
+                var unused = server.source(Cluster.TABLE).snapshotAt(count.instant());
+                return Long.toString(count.count());
+            } catch (TidemarkException refusal) {
+                return refusal.getMessage();
+            }
+        });
+    }
+
+    private static void forgetComparison(Story story) {
+        story.cluster.servers().stream()
+                .filter(server -> story.state().leader().url().contains(server.name()))
+                .forEach(story.client::through);
+        story.client.execute(new ForgetComparison());
     }
 
     /** As the upgrade does. */

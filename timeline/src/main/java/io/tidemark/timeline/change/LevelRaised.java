@@ -1,14 +1,13 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
 
 /** Every node can read this feature level, so later records may use it. A table's level never falls. */
 public record LevelRaised(int level) implements Change {
-    /** An earlier follower could lose some, so such a table is compared with its source again. */
-    public static final int FIRST_TO_KEEP_LOGGED_DELETES = 5;
-
     @Override
     public Verdict decide(TableState state) {
         return Verdict.recordIf(level > state.header().level(), state);
@@ -20,7 +19,8 @@ public record LevelRaised(int level) implements Change {
         if (level >= SnapshotIds.FEATURE_LEVEL) {
             draft.header = SnapshotIds.derivedFrom(draft.instant, draft.header);
         }
-        if (level == FIRST_TO_KEEP_LOGGED_DELETES
+        if (level == Following.LEVEL_OF_SOUND_FIRST_DELETES
+                && !HeaderNote.SOUND_FIRST_DELETES.isIn(draft.header)
                 && draft.following != null
                 && draft.tail.log().sourceKey() != null) {
             draft.following = draft.following.withComparedAt(0);

@@ -18,7 +18,7 @@ public final class StateMachine {
                 || change instanceof Compacted
                 || change instanceof FilesWithdrawn
                 || change instanceof ColumnAdded
-                || (change instanceof TableAltered altered && !altered.onlyNotesATime())) {
+                || (change instanceof TableAltered altered && !altered.suitsAFollowedTable())) {
             Following.refuseWrite(state);
         }
         Verdict verdict = change.decide(state);

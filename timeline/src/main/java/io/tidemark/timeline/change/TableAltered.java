@@ -25,11 +25,12 @@ public record TableAltered(@Nullable ColumnAdded columns, Map<String, String> se
         return new TableAltered(null, new TreeMap<>(DistinctKeys.foundAt(instant, state)), List.of());
     }
 
-    boolean onlyNotesATime() {
+    boolean suitsAFollowedTable() {
         return columns == null
                 && removed.isEmpty()
                 && set.size() == 1
-                && HeaderNote.PASSED_MILLIS.in(set).isPresent();
+                && (HeaderNote.PASSED_MILLIS.in(set).isPresent()
+                        || HeaderNote.SOUND_FIRST_DELETES.in(set).isPresent());
     }
 
     @Override

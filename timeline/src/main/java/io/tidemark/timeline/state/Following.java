@@ -48,6 +48,9 @@ public record Following(
     /** The key of a note on all columns: through its {@code lastSnapshot} they give other values now, so those must expire. */
     public static final String OTHER_VALUES = "\0other";
 
+    /** An earlier follower could lose some, so such a table is compared with its source again. */
+    public static final int LEVEL_OF_SOUND_FIRST_DELETES = 5;
+
     private static final int WIDEST_PRECISION = 38;
 
     /**
@@ -172,6 +175,13 @@ public record Following(
                 && following.lost != null
                 && state.snapshots().floorKey(instant) instanceof Long snapshot
                 && Collections.binarySearch(following.lost, snapshot) >= 0;
+    }
+
+    /** Whether nothing rules out that an earlier release has lost some of its first snapshot's deletes, if it logged any. */
+    public static boolean hasUnprovenFirstDeletes(TableState state) {
+        return state.following() instanceof Following following
+                && (state.header().level() < LEVEL_OF_SOUND_FIRST_DELETES || following.comparedAt == 0)
+                && !HeaderNote.SOUND_FIRST_DELETES.isIn(state.header());
     }
 
     /** Such a table can be indexed, but not read. */

@@ -47,6 +47,9 @@ public record HeaderNote<T>(String name, Class<T> type, Function<String, T> pars
     /** The number of the last list of replaced imports, so that the loss of any shows. */
     public static final HeaderNote<Integer> RELEASED_LISTS = count("tidemark.released-lists");
 
+    /** No earlier release can have lost the deletes of a followed table's first snapshot. */
+    public static final HeaderNote<Boolean> SOUND_FIRST_DELETES = flag("tidemark.sound-first-deletes");
+
     static final HeaderNote<Boolean> KEEP_FILES = flag("tidemark.keep-files");
     static final HeaderNote<String> DROPPED_BY = text("tidemark.dropped-by");
 
@@ -64,6 +67,7 @@ public record HeaderNote<T>(String name, Class<T> type, Function<String, T> pars
             PASSED_LEVELS,
             LAST_DELETION,
             RELEASED_LISTS,
+            SOUND_FIRST_DELETES,
             KEEP_FILES,
             DROPPED_BY);
     public static final Set<String> NAMES = ALL.stream().map(HeaderNote::name).collect(Collectors.toUnmodifiableSet());

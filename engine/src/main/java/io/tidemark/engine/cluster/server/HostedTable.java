@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -176,6 +177,11 @@ final class HostedTable implements TableSource {
     @Override
     public SourceVerdict compareWithSource(TableState state, long instant) {
         return source.verify(state, instant);
+    }
+
+    @Override
+    public LongConsumer checkOfDeletes(TableState state, long instant) {
+        return source.checkOfDeletes(state, instant);
     }
 
     @Override

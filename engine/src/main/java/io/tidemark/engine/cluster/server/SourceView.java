@@ -16,7 +16,7 @@ import io.tidemark.engine.source.Sources;
 import io.tidemark.engine.verify.SourceVerdict;
 import io.tidemark.format.schema.Column;
 import io.tidemark.store.Locations;
-import io.tidemark.timeline.change.LevelRaised;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceSnapshot;
@@ -31,6 +31,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +67,7 @@ public final class SourceView {
         this.host = host;
         this.table = table;
         this.scheduler = host.node().scheduler();
-        this.inheritedDeletes = new InheritedDeletes(scheduler, this::differsAt);
+        this.inheritedDeletes = new InheritedDeletes(scheduler, this::compareInherited);
         this.catchUps = new SharedRuns<>(scheduler, GAP_OF_CATCH_UPS, this::askToCatchUp);
     }
 
@@ -131,16 +133,15 @@ public final class SourceView {
                         () -> ErrorCode.EXPIRED.error(
                                 "Table '" + table.known().name() + "' has no snapshot " + snapshotId
                                         + ". It has expired, is from before the table was followed, or was never on the main branch."));
-        requireRightDeletes(instant);
+        inheritedDeletes.requireNoDifference(table.known(), instant);
         return instant;
     }
 
-    /** For an instant that this server knows. See {@link InheritedDeletes}. */
-    public void requireRightDeletes(long instant) {
-        inheritedDeletes.require(table.known(), instant);
+    LongConsumer checkOfDeletes(TableState state, long instant) {
+        return inheritedDeletes.checkOfFiles(state, instant);
     }
 
-    /** The same, for a caller that may not wait. */
+    /** Whether that is known of all files, at an instant that this server knows. It does not wait. See {@link InheritedDeletes}. */
     public boolean hasRightDeletes(long instant) {
         return inheritedDeletes.areRight(table.known(), instant);
     }
@@ -183,7 +184,7 @@ public final class SourceView {
         }
         TableState state = table.known();
         state.checkReadable(instant);
-        requireRightDeletes(instant);
+        inheritedDeletes.requireNoDifference(state, instant);
         return Optional.ofNullable(state.snapshots().floorEntry(instant))
                 .map(entry -> entry.getValue().id())
                 .filter(id -> id != SourceSnapshot.NO_ID);
@@ -273,7 +274,7 @@ public final class SourceView {
         if (state.following() == null) {
             return SourceVerdict.NONE;
         }
-        Optional<Findings> found = compare(state, instant, SourceComparison.Depth.FOOTERS);
+        Optional<Findings> found = comparisonOf(state).compare(headFor(state), instant, SourceComparison.Depth.FOOTERS);
         if (found.isEmpty()) {
             return new SourceVerdict(null, Findings.unproven()::addTo);
         }
@@ -292,12 +293,14 @@ public final class SourceView {
     }
 
     private Optional<Boolean> differsAt(long instant) {
-        return compareDeletes(instant).map(found -> {
-            if (!found.same()) {
-                askToMend(instant);
-            }
-            return !found.same();
-        });
+        return compareAndMend(
+                        instant,
+                        state -> comparisonOf(state).compare(headFor(state), instant, SourceComparison.Depth.DELETES))
+                .map(found -> !found.same());
+    }
+
+    private Optional<Findings> compareInherited(long instant, Predicate<DataFile> suspects) {
+        return compareAndMend(instant, state -> comparisonOf(state).compareAtLeast(headFor(state), instant, suspects));
     }
 
     private void requireNoOverwrite(long reached) {
@@ -320,19 +323,26 @@ public final class SourceView {
         }
     }
 
-    private Optional<Findings> compareDeletes(long instant) {
+    private Optional<Findings> compareAndMend(long instant, Function<TableState, Optional<Findings>> compare) {
         TableState known = table.known();
-        if (!SourceComparison.needsPin(known, host.node().settings())) {
-            return compare(known, instant, SourceComparison.Depth.DELETES);
+        Optional<Findings> found = SourceComparison.needsPin(known, host.node().settings())
+                ? table.whilePinned(state -> instant < state.horizon() ? Optional.empty() : compare.apply(state))
+                : compare.apply(known);
+        if (found.isPresent() && !found.get().same()) {
+            askToMend(instant);
         }
-        return table.whilePinned(state ->
-                instant < state.horizon() ? Optional.empty() : compare(state, instant, SourceComparison.Depth.DELETES));
+        return found;
     }
 
-    private Optional<Findings> compare(TableState state, long instant, SourceComparison.Depth depth) {
-        Following following = Objects.requireNonNull(state.following());
-        SourceHead head = host.node().sources().look(following.source()).seenBy(state);
-        return new SourceComparison(host.node(), host.board(), host.lifetime(), state).compare(head, instant, depth);
+    private SourceHead headFor(TableState state) {
+        return host.node()
+                .sources()
+                .look(Objects.requireNonNull(state.following()).source())
+                .seenBy(state);
+    }
+
+    private SourceComparison comparisonOf(TableState state) {
+        return new SourceComparison(host.node(), host.board(), host.lifetime(), state);
     }
 
     private void askToMend(long instant) {
@@ -370,8 +380,7 @@ public final class SourceView {
         long reached = instantIfRestingAndCurrent().orElseGet(this::awaitFollower);
         TableState known = table.known();
         // A later state may be the first that has logged deletes.
-        boolean mayBeOutdated =
-                known.instant() < reached && known.header().level() < LevelRaised.FIRST_TO_KEEP_LOGGED_DELETES;
+        boolean mayBeOutdated = known.instant() < reached && Following.hasUnprovenFirstDeletes(known);
         long instant =
                 inheritedDeletes.awaitLatest(mayBeOutdated ? table.including(reached) : known, reached, table::fresh);
         requireNoOverwrite(instant);
