@@ -12,3 +12,21 @@ The server takes any bytes for text. JSON shows all such bytes alike, so each su
 **The cost.** One request for each key that is not UTF-8.
 
 **The tests** are `KeyTextsTest` and `TextThatIsNotUtf8Test`.
+
+## Replies keep the bytes
+
+**How it showed.** A script among the known issues joined on two keys, with an index on the first. `M�ller` with a real U+FFFD matched the Latin-1 rows of `Müller` and `Möller`. The joined rows had lost those bytes too.
+
+**The cause.** The connector compares the other keys itself, in a JSON reply that shows all such bytes alike.
+
+**The fix.** It asks for `application/json; exact-text=true`, in which such text is `{"base64": ...}`, as in conditions. The separate lookup for each such key went, and so did the refusal where the index could not tell.
+
+| Option | Why not |
+| --- | --- |
+| Refuse a matching key that has U+FFFD | Dirty data has many real ones, whose joins are right today. |
+| Read Arrow or Parquet | The connector's jar has neither reader. |
+| Halves of surrogate pairs for the bytes | Our reader of JSON refuses those, with good reason. |
+
+**The cost** is one more parameter in the HTTP API. A server of an earlier release passes it over, so the fault lasts until the servers are upgraded.
+
+**The test** is `FlinkLookupTest.textThatIsNotUtf8KeepsItsBytesAndMatchesOnlyThose`.

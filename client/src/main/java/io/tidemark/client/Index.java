@@ -7,6 +7,8 @@ import io.tidemark.client.http.RepeatFailedException;
 import io.tidemark.client.http.Servers;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.format.schema.RawText;
+import io.tidemark.format.text.MediaType;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +101,11 @@ public final class Index {
     /** Throws {@code not_ready} unless the index is ready, and {@code expired} for an instant past the retention. */
     public Rows lookup(Match match, Read read) {
         return table.read(read, options -> lookupCall(match, options), Rows::new);
+    }
+
+    /** As {@link #lookup}, but text that is not UTF-8 comes as {@link RawText}, and not as a string with U+FFFD. */
+    public Rows lookupExactText(Match match, Read read) {
+        return table.read(read, options -> lookupCall(match, options).accepting(MediaType.EXACT_JSON), Rows::new);
     }
 
     /** A lookup as the bytes of a file. */

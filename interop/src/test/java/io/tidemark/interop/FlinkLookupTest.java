@@ -10,6 +10,7 @@ import io.tidemark.client.Table;
 import io.tidemark.client.TableWriter;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.RawText;
 import io.tidemark.node.local.LocalNode;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -22,6 +23,7 @@ import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -249,6 +251,46 @@ class FlinkLookupTest {
             await().atMost(PATIENCE).until(() -> !job.running() || job.rows().size() > 1);
             assertThat(job.rows()).containsExactly("+I[found]");
             assertThatThrownBy(job::checkNotFailed).hasMessageContaining("is now on [b, a]");
+        }
+    }
+
+    @Test
+    void textThatIsNotUtf8KeepsItsBytesAndMatchesOnlyThose() throws Exception {
+        Table table = cluster.client.createTable(
+                "latin",
+                List.of(
+                        new ColumnDefinition("id", "int", true),
+                        new ColumnDefinition("name", "string", true),
+                        new ColumnDefinition("aliases", "map<string,list<string>>", true)),
+                List.of(),
+                null);
+        List<Object[]> rows = Stream.of("4DFC", "4DF6", "4DEFBFBD")
+                .map(HexFormat.of()::parseHex)
+                .map(bytes -> RawText.orString(bytes, 0, bytes.length))
+                .map(name -> new Object[] {1, name, Map.of(name, List.of(name), "plain", List.of())})
+                .toList();
+        table.writer().write("load", rows);
+        table.createIndex(IndexDefinition.of("id", "id")).awaitReady();
+        Path keys = Files.createDirectories(folder.resolve("latin-keys"));
+        Files.write(keys.resolve("raw"), HexFormat.of().parseHex("4DFC"));
+        Files.writeString(keys.resolve("valid"), "M\uFFFD");
+        List<String> statements = List.of(
+                Flink.addConnector(Launchers.FLINK),
+                Flink.lookupTable(
+                        "latin",
+                        "id INT, name STRING, aliases MAP<STRING, ARRAY<STRING>>",
+                        cluster.nodes.serverUrls(),
+                        "latin"),
+                "CREATE TABLE asked (k STRING, now AS PROCTIME()) WITH ('connector' = 'filesystem', 'path' = '"
+                        + keys.toUri() + "', 'format' = 'raw')",
+                """
+                SELECT CAST(k AS BYTES), CAST(aliases[k][1] AS BYTES) FROM asked
+                JOIN latin FOR SYSTEM_TIME AS OF asked.now t ON id = SIGN(CHAR_LENGTH(k)) AND name = k""");
+        try (Flink job = new Flink(Launchers.FLINK, folder.resolve("latin"), Map.of(), statements)) {
+            job.awaitEnd(PATIENCE);
+            assertThat(job.rows())
+                    .containsExactlyInAnyOrder(
+                            "+I[[77, -4], [77, -4]]", "+I[[77, -17, -65, -67], [77, -17, -65, -67]]");
         }
     }
 

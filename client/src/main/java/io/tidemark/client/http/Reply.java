@@ -101,7 +101,7 @@ public final class Reply extends InputStream {
 
     /** The body of a scan or lookup. An error that a server puts after its last rows is thrown, and never read as one. */
     public InputStream rows() {
-        boolean json = request.getFirstHeader("Accept").getValue().equals(MediaType.JSON.contentType());
+        boolean json = request.getFirstHeader("Accept").getValue().startsWith(MediaType.JSON.contentType());
         return json ? new JsonUntilError(this) : this;
     }
 

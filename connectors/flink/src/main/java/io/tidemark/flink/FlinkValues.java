@@ -1,6 +1,7 @@
 package io.tidemark.flink;
 
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.RawText;
 import io.tidemark.format.schema.Type;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -99,7 +100,8 @@ final class FlinkValues {
         }
         return switch ((Type.Primitive) type) {
             // Flink would encode a String lazily, which is not safe in a row that two threads see.
-            case STRING, UUID -> StringData.fromBytes(value.toString().getBytes(StandardCharsets.UTF_8));
+            case STRING -> StringData.fromBytes(RawText.bytesOf(value));
+            case UUID -> StringData.fromBytes(value.toString().getBytes(StandardCharsets.UTF_8));
             case DATE -> Math.toIntExact(((LocalDate) value).toEpochDay());
             case TIMESTAMP -> TimestampData.fromLocalDateTime((LocalDateTime) value);
             case TIMESTAMPTZ -> TimestampData.fromInstant((Instant) value);

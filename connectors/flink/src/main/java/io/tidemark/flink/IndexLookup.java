@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
@@ -65,41 +64,16 @@ final class IndexLookup {
     }
 
     Map<List<Object>, Collection<RowData>> find(Set<List<Object>> keys) {
-        Map<Boolean, List<List<Object>>> byRawText = keys.stream()
-                .collect(Collectors.partitioningBy(key -> key.stream().anyMatch(RawText.class::isInstance)));
-        Map<List<Object>, Collection<RowData>> found = findTogether(byRawText.getOrDefault(false, List.of()));
-        byRawText.getOrDefault(true, List.of()).forEach(key -> found.put(key, findAlone(key)));
-        return found;
-    }
-
-    /** A reply shows all bytes that are not UTF-8 alike, so only the index can tell such keys apart. */
-    private Collection<RowData> findAlone(List<Object> key) {
-        Collection<RowData> rows =
-                findTogether(List.of(key)).values().iterator().next();
-        for (int i = 0; i < key.size() && !rows.isEmpty(); i++) {
-            String column = join.keys().get(i);
-            if (key.get(i) instanceof RawText
-                    && !terms.subList(0, probeInKey.length).contains(column)) {
-                throw join.refusal(
-                        "a key in '" + column
-                                + "' is not UTF-8, and only an index on that plain column can tell whether a row has the same bytes");
-            }
-        }
-        return rows;
-    }
-
-    /** By the keys as a reply shows them. */
-    private Map<List<Object>, Collection<RowData>> findTogether(List<List<Object>> keys) {
         Map<List<Object>, Collection<RowData>> found = new HashMap<>();
         Set<List<Object>> probes = new HashSet<>();
         for (List<Object> key : keys) {
-            found.put(key.stream().<Object>map(Object::toString).toList(), new ArrayList<>(1));
+            found.put(key, new ArrayList<>(1));
             probes.add(IntStream.of(probeInKey)
                     .mapToObj(key::get)
                     .map(text -> text instanceof RawText ? RawText.bytesOf(text) : text)
                     .toList());
         }
-        try (Rows rows = index.lookup(Match.in(probes), read)) {
+        try (Rows rows = index.lookupExactText(Match.in(probes), read)) {
             rows.indexTerms().ifPresent(this::requireProbedTerms);
             if (!rows.columns().equals(columns)) {
                 requireDeclaredTypes(rows.columns());
@@ -116,8 +90,8 @@ final class IndexLookup {
         return found;
     }
 
-    private List<@Nullable String> keyIn(Object[] row) {
-        List<@Nullable String> key = new ArrayList<>(keysInRow.length);
+    private List<@Nullable Object> keyIn(Object[] row) {
+        List<@Nullable Object> key = new ArrayList<>(keysInRow.length);
         for (int position : keysInRow) {
             key.add(KeyTexts.ofOurs(columns.get(position).type(), row[position]));
         }

@@ -46,9 +46,12 @@ final class KeyTexts {
                 type, type == Type.Primitive.DATE && value instanceof Integer day ? LocalDate.ofEpochDay(day) : value);
     }
 
-    static @Nullable String ofOurs(Type type, @Nullable Object value) {
+    static @Nullable Object ofOurs(Type type, @Nullable Object value) {
         if (value != null && type.nested()) {
-            return String.valueOf(ofFlinks(type, FlinkValues.valueOf(type, value)));
+            return ofFlinks(type, FlinkValues.valueOf(type, value));
+        }
+        if (value instanceof RawText) {
+            return value;
         }
         if (value instanceof Double || value instanceof Float) {
             double number = ((Number) value).doubleValue();

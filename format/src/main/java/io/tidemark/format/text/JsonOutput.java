@@ -27,8 +27,9 @@ final class JsonOutput implements TextOutput {
     private final List<Column> columns;
     private final List<SerializedString> names;
     private final boolean lines;
+    private final boolean exact;
 
-    private JsonOutput(OutputStream output, List<Column> columns, boolean lines) {
+    private JsonOutput(OutputStream output, List<Column> columns, boolean lines, boolean exact) {
         try {
             this.json = JsonValues.FACTORY.createGenerator(output).setRootValueSeparator(null);
         } catch (IOException e) {
@@ -39,14 +40,15 @@ final class JsonOutput implements TextOutput {
                 .map(column -> new SerializedString(column.name()))
                 .toList();
         this.lines = lines;
+        this.exact = exact;
     }
 
     static JsonOutput lines(OutputStream output, List<Column> columns) {
-        return new JsonOutput(output, columns, true);
+        return new JsonOutput(output, columns, true, false);
     }
 
-    static JsonOutput document(OutputStream output, List<Column> columns, long instant) {
-        JsonOutput document = new JsonOutput(output, columns, false);
+    static JsonOutput document(OutputStream output, List<Column> columns, long instant, boolean exact) {
+        JsonOutput document = new JsonOutput(output, columns, false, exact);
         unchecked(() -> document.begin(instant));
         return document;
     }
@@ -71,7 +73,7 @@ final class JsonOutput implements TextOutput {
             json.writeStartObject();
             for (int i = 0; i < columns.size(); i++) {
                 json.writeFieldName(names.get(i));
-                JsonValues.write(columns.get(i).type(), row[i], json);
+                JsonValues.write(columns.get(i).type(), row[i], json, exact);
             }
             json.writeEndObject();
             if (lines) {
@@ -82,7 +84,7 @@ final class JsonOutput implements TextOutput {
 
     @Override
     public void writeLater(List<Object[]> rows, OutputStream target) {
-        JsonOutput later = new JsonOutput(target, columns, lines);
+        JsonOutput later = new JsonOutput(target, columns, lines, exact);
         unchecked(() -> {
             for (Object[] row : rows) {
                 later.json.writeRaw(lines ? "" : ",");

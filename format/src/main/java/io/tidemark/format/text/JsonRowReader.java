@@ -15,13 +15,18 @@ public final class JsonRowReader implements JsonLines.Item<Object[]> {
     private final InputRules rules;
     private final TextReading reading;
 
+    /** For a server's reply. */
     public JsonRowReader(List<Column> columns) {
-        this(columns, InputRules.NONE, JsonValues.UNMETERED);
+        this(columns, InputRules.NONE, TextReading.ofReply());
     }
 
     JsonRowReader(List<Column> columns, InputRules rules, LongConsumer built) {
+        this(columns, rules, new TextReading(rules, built));
+    }
+
+    private JsonRowReader(List<Column> columns, InputRules rules, TextReading reading) {
         this.rules = rules;
-        this.reading = new TextReading(rules, built);
+        this.reading = reading;
         this.columns = columns;
         this.names = new ColumnNames(columns);
     }

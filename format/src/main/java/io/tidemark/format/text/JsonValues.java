@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Values as JSON. Numbers and booleans are JSON's own; every other flat value is its {@link Values#text}. Structs and
  * maps are objects, except that a map with nested keys is an array of [key, value] pairs.
+ *
+ * <p>In an {@linkplain MediaType#EXACT_JSON exact} reply {@link RawText} is {@code {"base64": ...}}, and a map with such a key
+ * is pairs too.
  */
 public final class JsonValues {
     static final JsonFactory FACTORY = JsonFactory.builder()
@@ -42,6 +45,7 @@ public final class JsonValues {
 
     static final LongConsumer UNMETERED = bytes -> {};
 
+    private static final String BYTES = "base64";
     private static final int LIST_BYTES = 56;
     private static final int MAP_BYTES = 112;
     private static final int FIELD_BYTES = 48;
@@ -83,7 +87,8 @@ public final class JsonValues {
             return elements;
         }
         if (type instanceof Type.MapOf map
-                && token == (map.key().type().nested() ? JsonToken.START_ARRAY : JsonToken.START_OBJECT)) {
+                && (token == (map.key().type().nested() ? JsonToken.START_ARRAY : JsonToken.START_OBJECT)
+                        || (token == JsonToken.START_ARRAY && reading.isOfReply()))) {
             reading.charge(MAP_BYTES);
             return readMap(map, json, reading);
         }
@@ -96,6 +101,12 @@ public final class JsonValues {
                 fields.put(struct.fields().get(i).name(), values[i]);
             }
             return fields;
+        }
+        if (type == Type.Primitive.STRING && token == JsonToken.START_OBJECT && reading.isOfReply()) {
+            json.nextValue();
+            byte[] bytes = json.getBinaryValue();
+            json.nextToken();
+            return RawText.orString(bytes, 0, bytes.length);
         }
         return parseFlat(type, flatText(type, json));
     }
@@ -110,7 +121,7 @@ public final class JsonValues {
         throw ErrorCode.INVALID.error("Invalid " + Types.name(type) + ": found " + describe(json));
     }
 
-    public static void write(Type type, @Nullable Object value, JsonGenerator json) throws IOException {
+    static void write(Type type, @Nullable Object value, JsonGenerator json, boolean exact) throws IOException {
         if (value == null) {
             json.writeNull();
         } else if (value instanceof String text) {
@@ -123,19 +134,23 @@ public final class JsonValues {
             json.writeNumber(number);
         } else if (value instanceof Boolean truth) {
             json.writeBoolean(truth);
+        } else if (value instanceof RawText && exact) {
+            json.writeStartObject();
+            json.writeBinaryField(BYTES, RawText.bytesOf(value));
+            json.writeEndObject();
         } else if (type instanceof Type.ListOf list) {
             json.writeStartArray();
             for (Object element : (List<?>) value) {
-                write(list.element().type(), element, json);
+                write(list.element().type(), element, json, exact);
             }
             json.writeEndArray();
         } else if (type instanceof Type.MapOf map) {
-            writeMap(map, (Map<?, ?>) value, json);
+            writeMap(map, (Map<?, ?>) value, json, exact);
         } else if (type instanceof Type.Struct struct) {
             json.writeStartObject();
             for (Column field : struct.fields()) {
                 json.writeFieldName(field.name());
-                write(field.type(), ((Map<?, ?>) value).get(field.name()), json);
+                write(field.type(), ((Map<?, ?>) value).get(field.name()), json, exact);
             }
             json.writeEndObject();
         } else {
@@ -150,7 +165,7 @@ public final class JsonValues {
         }
         StringWriter text = new StringWriter();
         try (JsonGenerator json = FACTORY.createGenerator(text)) {
-            write(type, value, json);
+            write(type, value, json, false);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -218,7 +233,7 @@ public final class JsonValues {
     private static Map<?, ?> readMap(Type.MapOf map, JsonParser json, TextReading reading) throws IOException {
         Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
         Set<@Nullable Object> keys = new HashSet<>();
-        boolean pairs = map.key().type().nested();
+        boolean pairs = json.isExpectedStartArrayToken();
         while (!json.nextToken().isStructEnd()) {
             if (pairs
                     && (json.currentToken() != JsonToken.START_ARRAY
@@ -244,13 +259,14 @@ public final class JsonValues {
         return entries;
     }
 
-    private static void writeMap(Type.MapOf map, Map<?, ?> entries, JsonGenerator json) throws IOException {
-        if (map.key().type().nested()) {
+    private static void writeMap(Type.MapOf map, Map<?, ?> entries, JsonGenerator json, boolean exact)
+            throws IOException {
+        if (map.key().type().nested() || (exact && entries.keySet().stream().anyMatch(RawText.class::isInstance))) {
             json.writeStartArray();
             for (Map.Entry<?, ?> entry : entries.entrySet()) {
                 json.writeStartArray();
-                write(map.key().type(), entry.getKey(), json);
-                write(map.value().type(), entry.getValue(), json);
+                write(map.key().type(), entry.getKey(), json, exact);
+                write(map.value().type(), entry.getValue(), json, exact);
                 json.writeEndArray();
             }
             json.writeEndArray();
@@ -263,7 +279,7 @@ public final class JsonValues {
                         entry.getKey() instanceof RawText && entries.size() > 1
                                 ? name + " (" + HexFormat.of().formatHex(RawText.bytesOf(entry.getKey())) + ")"
                                 : name);
-                write(map.value().type(), entry.getValue(), json);
+                write(map.value().type(), entry.getValue(), json, exact);
             }
             json.writeEndObject();
         }

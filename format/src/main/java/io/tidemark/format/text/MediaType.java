@@ -23,6 +23,9 @@ public enum MediaType {
     /** Only for replies. */
     ARROW("application/vnd.apache.arrow.stream");
 
+    /** Asks for rows that keep the bytes of text which is not UTF-8. Earlier releases pass the parameter over. */
+    public static final String EXACT_JSON = "application/json;exact-text=true";
+
     private final List<String> names;
 
     MediaType(String... names) {

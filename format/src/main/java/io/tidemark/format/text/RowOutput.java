@@ -20,12 +20,17 @@ public interface RowOutput {
 
     static RowOutput open(MediaType type, OutputStream output, List<Column> columns, long instant, CsvOptions options) {
         return switch (type) {
-            case JSON -> JsonOutput.document(output, columns, instant);
+            case JSON -> JsonOutput.document(output, columns, instant, false);
             case JSON_LINES -> JsonOutput.lines(output, columns);
             case CSV -> new CsvOutput(output, columns, options);
             case PARQUET -> new ParquetOutput(output, columns, SHORT_GROUP_BYTES);
             case ARROW -> new ArrowOutput(output, columns);
         };
+    }
+
+    /** As {@link MediaType#EXACT_JSON}. */
+    static RowOutput openExactJson(OutputStream output, List<Column> columns, long instant) {
+        return JsonOutput.document(output, columns, instant, true);
     }
 
     /** For long answers. The caller must not change a row once it is written. */

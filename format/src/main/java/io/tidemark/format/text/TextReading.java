@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 final class TextReading {
     private final InputRules rules;
     private final LongConsumer built;
+    private final boolean ofReply;
     private final BitSet named = new BitSet();
     private final BitSet leftOut = new BitSet();
     private final BitSet namedInRow = new BitSet();
@@ -20,8 +21,21 @@ final class TextReading {
 
     /** @param built is told the bytes of each list, map and struct */
     TextReading(InputRules rules, LongConsumer built) {
+        this(rules, built, false);
+    }
+
+    private TextReading(InputRules rules, LongConsumer built, boolean ofReply) {
         this.rules = rules;
         this.built = built;
+        this.ofReply = ofReply;
+    }
+
+    static TextReading ofReply() {
+        return new TextReading(InputRules.NONE, JsonValues.UNMETERED, true);
+    }
+
+    boolean isOfReply() {
+        return ofReply;
     }
 
     void charge(long bytes) {

@@ -32,6 +32,7 @@ final class RowReply {
     private final Scheduler scheduler;
     private final MediaType format;
     private final CsvOptions csv;
+    private final boolean exact;
 
     RowReply(Exchange exchange, Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -39,6 +40,7 @@ final class RowReply {
         String chosen = negotiate(exchange.accepted());
         this.format = MediaType.ofContentType(chosen);
         this.csv = CsvOptions.ofHeader(chosen);
+        this.exact = chosen.replace(" ", "").equalsIgnoreCase(MediaType.EXACT_JSON);
     }
 
     MediaType format() {
@@ -51,16 +53,18 @@ final class RowReply {
         exchange.setHeader("Tidemark-Columns", Integer.toString(answer.columns().size()));
         answer.whenStuckOnALargeRow(exchange::cutIfStalled);
         OutputStream stream = exchange.stream(format.contentType());
-        RowOutput output = lookup
-                ? RowOutput.open(format, stream, answer.columns(), answer.instant(), csv)
-                : RowOutput.openParallel(
-                        format,
-                        stream,
-                        answer.columns(),
-                        answer.instant(),
-                        csv,
-                        ReadMemory.groupBytes(exchange),
-                        scheduler);
+        RowOutput output = exact
+                ? RowOutput.openExactJson(stream, answer.columns(), answer.instant())
+                : lookup
+                        ? RowOutput.open(format, stream, answer.columns(), answer.instant(), csv)
+                        : RowOutput.openParallel(
+                                format,
+                                stream,
+                                answer.columns(),
+                                answer.instant(),
+                                csv,
+                                ReadMemory.groupBytes(exchange),
+                                scheduler);
         long heldSince = System.nanoTime();
         long pageBytes = 0;
         Object[] row = answer.hasNext() ? answer.next() : null;
