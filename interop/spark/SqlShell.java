@@ -38,7 +38,8 @@ import scala.jdk.javaapi.CollectionConverters;
  * <p>The line {@code STREAM name table} answers with the rows that the streaming read of that name has not had yet,
  * and {@code ROWS READ} with how many rows all scans have given. {@code NEW KEYS place folder table sql} streams the folder's rows
  * whose {@code id} the table lacks into it. It runs the SQL meanwhile, and joins in a {@code batch}, in the {@code stream}
- * of such batches, or before Iceberg's own {@code sink}.
+ * of such batches, or before Iceberg's own {@code sink}. {@code OVERWRITE NOTHING table sql} writes the query's rows by an
+ * overwrite that matches no row.
  *
  * <p>The catalog {@code tidemark} has no settings but its address. {@code manifests} is the same server with planning
  * left to Spark, and {@code lake} is a catalog of plain Iceberg tables in the folder {@code $LAKE}.
@@ -81,6 +82,7 @@ public final class SqlShell {
                 replies.println(sql.startsWith("STREAM ")
                         ? stream(spark, sql.split(" "))
                         : sql.startsWith("NEW KEYS ") ? newKeys(spark, sql.split(" ", 6))
+                        : sql.startsWith("OVERWRITE NOTHING ") ? overwriteNothing(spark, sql.split(" ", 4))
                         : sql.equals("ROWS READ") ? rowsRead(spark) : run(spark, sql));
             } catch (Exception e) {
                 replies.println(JSON.createObjectNode().put("error", causes(e)));
@@ -89,6 +91,11 @@ public final class SqlShell {
         spark.stop();
         // Iceberg's pools would keep the JVM alive.
         System.exit(0);
+    }
+
+    private static Object overwriteNothing(SparkSession spark, String[] words) throws Exception {
+        spark.sql(words[3]).writeTo(words[2]).overwrite(functions.lit(false));
+        return run(spark, "SELECT 1");
     }
 
     private static SparkSession start(String servers, String cores) throws Exception {

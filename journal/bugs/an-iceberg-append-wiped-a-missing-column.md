@@ -8,4 +8,27 @@ The fix and its cost are in [the whole account](a-write-wiped-values-that-it-did
 With Arrow's `string` the files differed in the Arrow type that they note. That is no evidence, since a writer that means its nulls can use either type.
 
 **Our Spark connector can tell them apart.** In the analyzed plan a filler is a null literal that has its type already, and a null in SQL is a cast. The extension sends the ids of the filled columns as a property of the snapshot, and the sequencer judges them as it does any other omission. Below feature level 5 the server does that before the commit.
-Such an append now searches for the rows that it replaces, and is refused if they have values there, or if a table with no index on its key is too large to search. A `MERGE` that leaves a column out of only some of its clauses is not guarded, and nor is Trino with our plugin. The test is `SparkExtensionTest.aColumnThatAStatementLeavesOutIsNotWipedAndANullThatItNamesIs`.
+Such an append now searches for the rows that it replaces, and is refused if they have values there, or if a table with no index on its key is too large to search. The test is `SparkExtensionTest.aColumnThatAStatementLeavesOutIsNotWipedAndANullThatItNamesIs`.
+
+## Spark's other statements
+
+We had listed by reading that a `MERGE` may leave a column out of only some clauses. A test showed the loss. It takes a row that is "not matched" though its key is in the table, as under `ON t.id = s.id AND t.status <> 'closed'`.
+The same test and an outside one found a sibling: a `MERGE` with `WHEN MATCHED`, or an overwrite, that finds nothing to change commits as an append. Its plan is no `AppendData`, so it had no note at all.
+
+The extension now notes those plans too, and a column as soon as one clause fills it. That alone would have refused a row to which another clause gives a new value, so the catalog counts only the nulls of a noted column as left out (`Fillers`).
+
+**The cost.** The sequencer reads a noted column if it is nested or the footer shows a value in it. A file does not show which clause made a row, so a null that another clause of that statement names is refused too where it replaces a value. Naming it in every clause avoids that. None of this was timed.
+
+**The test** is `SparkExtensionTest.aColumnThatOneClauseOfAMergeLeavesOutIsNotWiped`.
+
+## Trino and Flink
+
+**Our Trino plugin can guard an `INSERT`.** Trino leaves out the fillers for a connector that says it supports missing columns. The plugin says so for a keyed table of Tidemark's, and writes files with only the named columns (`PartialInserts`). From feature level 5 the sequencer already guards what a file lacks. A note in the snapshot would have worked below it too, but Trino's commit has no place for one that a plugin can reach.
+
+The test showed a hole in the catalog. A file that it writes anew, as it does any with UUIDs, gets every column, and so no longer lacked any. The columns that all of a commit's files lack now count as fillers there. That also guards a writer that does not know of an added column.
+
+**The cost.** Such inserts collect no statistics, which the catalog never kept. By reading Trino's planner, an `INSERT` of some columns fails under a row filter, which is bound to all of them.
+
+**What cannot be guarded.** For a `MERGE`, Trino's `beginMerge` names only the columns that are updated, and the inserted rows come with their fillers. Our Flink connector only looks rows up: Flink writes through Iceberg's own sink, where none of our code runs.
+
+**The test** is `TrinoTest.aColumnThatAnInsertLeavesOutIsNotWipedAndANullThatItNamesIs`.

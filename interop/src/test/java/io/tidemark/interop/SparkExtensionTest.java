@@ -254,6 +254,7 @@ class SparkExtensionTest {
         String merge = "MERGE INTO $t USING (SELECT 1L k) ON id = -k WHEN NOT MATCHED ";
         for (String sql : List.of(
                 "INSERT INTO $t (id) VALUES (1)",
+                "OVERWRITE NOTHING $t SELECT 1L id",
                 "FROM (SELECT 1L k) INSERT INTO $t (id) SELECT k INSERT INTO $t (id) SELECT k",
                 "WITH s AS (SELECT 1 id) INSERT INTO $t BY NAME SELECT * FROM s",
                 merge + "THEN INSERT (id) VALUES (k)",
@@ -270,6 +271,26 @@ class SparkExtensionTest {
             assertThat(sorted(cluster.scan("partial"))).as(sql).containsExactly("[1, null]", "[2, null]");
             run.accept(restore);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "inserting, '', copy-on-write",
+        "copying, WHEN MATCHED THEN UPDATE SET status = NULL, copy-on-write",
+        "deleting, WHEN MATCHED THEN DELETE, merge-on-read"
+    })
+    void aColumnThatOneClauseOfAMergeLeavesOutIsNotWiped(String name, String matched, String mode) {
+        String table = keyedTable(name);
+        extended.sql("ALTER TABLE " + table + " SET TBLPROPERTIES ('write.merge.mode' = '" + mode + "')");
+        String merge = "MERGE INTO " + table + " USING (SELECT id k FROM range(1, 3)) ON id = k + 100 " + matched
+                + " WHEN NOT MATCHED AND k = %d THEN INSERT (id) VALUES (k)"
+                + " WHEN NOT MATCHED THEN INSERT (id, status) VALUES (k, 'new')";
+
+        assertThatThrownBy(() -> extended.sql(merge.formatted(1))).hasMessageContaining("lacks the columns [status]");
+        assertThat(sorted(cluster.scan(name))).containsExactly("[1, old]");
+
+        extended.sql(merge.formatted(2));
+        assertThat(sorted(cluster.scan(name))).containsExactly("[1, new]", "[2, null]");
     }
 
     private static String keyedTable(String name) {

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.client.IndexDefinition;
 import io.tidemark.client.Table;
 import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.interop.source.RestCatalogServer;
 import io.tidemark.interop.source.SourceFiles;
 import java.io.IOException;
@@ -80,6 +81,12 @@ class TrinoTest {
                         "own",
                                 Trino.stock(Trino.restCatalog(
                                         cluster.url(0) + "/iceberg", "iceberg.rest-catalog.warehouse=manifests")),
+                        "guarded",
+                                Trino.indexed(
+                                        Trino.restCatalog(
+                                                cluster.url(0) + "/iceberg",
+                                                "iceberg.rest-catalog.warehouse=manifests"),
+                                        cluster.nodes.serverUrls()),
                         "metastore",
                                 Trino.indexed(
                                         Trino.metastoreIn(folder.resolve("metastore")), cluster.nodes.serverUrls())));
@@ -348,6 +355,37 @@ class TrinoTest {
                 .doesNotContain(List.of("failed"))
                 .doesNotContain(List.of("made"));
         assertThat(trino.sql("SELECT * FROM own.default.copied").rows()).containsExactly(List.of("1", "N1"));
+    }
+
+    /** The catalog writes a file with UUIDs anew. */
+    @ParameterizedTest
+    @CsvSource({"string, VARCHAR", "uuid, UUID"})
+    void aColumnThatAnInsertLeavesOutIsNotWipedAndANullThatItNamesIs(String type, String typeInSql) {
+        String name = "partial_" + type;
+        cluster.client.createTable(
+                name,
+                List.of(
+                        new ColumnDefinition("id", "long", true),
+                        new ColumnDefinition("status", "string", false),
+                        new ColumnDefinition("tag", type, false)),
+                List.of("id"),
+                null);
+        String table = "guarded.default." + name;
+        String uuid = "f0000000-0000-0000-0000-000000000001";
+        String tag = typeInSql + " '" + uuid + "'";
+        rows("INSERT INTO $T VALUES (1, 'old', NULL)", table);
+
+        assertThatThrownBy(() -> rows("INSERT INTO $T (id, tag) VALUES (1, " + tag + ")", table))
+                .hasMessageContaining("lacks the columns [status]");
+        assertThatThrownBy(() -> rows("INSERT INTO $T (status) VALUES ('new')", table))
+                .hasMessageContaining("NOT NULL column: id");
+        rows("INSERT INTO $T (tag, id) VALUES (" + tag + ", 2)", table);
+        assertThat(rows("SELECT id, status FROM $T", table)).hasToString("[[1, old], [2, null]]");
+
+        rows("INSERT INTO $T (id, status) VALUES (1, NULL)", table);
+        assertThat(cluster.scan(name))
+                .map(Object::toString)
+                .containsExactlyInAnyOrder("[1, null, null]", "[2, null, " + uuid + "]");
     }
 
     @Test

@@ -13,13 +13,16 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.common.DynFields;
 import org.apache.iceberg.spark.source.SparkTable;
 import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.AttributeReference;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.MergeRows;
+import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.plans.logical.RowLevelWrite;
 import org.apache.spark.sql.catalyst.plans.logical.WithCTE;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.QueryExecution;
@@ -42,28 +45,43 @@ final class AppendNotes {
 
     /** @param append analyzed, and with no cached rows in place of its scans yet */
     static LogicalPlan addTo(AppendData append, DataSourceV2Relation target) {
-        if (!(target.table() instanceof SparkTable written) || !isGuarded(written.table())) {
-            return append;
-        }
-        Map<String, String> options = noteOfReads(append.query(), written.table());
-        List<AttributeReference> columns = Scala.list(target.output());
-        String leftOut = IntStream.range(0, target.skipSchemaResolution() ? 0 : columns.size())
-                .filter(column -> isFilled(append.query(), column))
-                .mapToObj(column -> written.table()
-                        .schema()
-                        .asStruct()
-                        .field(columns.get(column).name()))
-                .map(field -> Integer.toString(field.fieldId()))
-                .collect(Collectors.joining(","));
-        if (!leftOut.isEmpty()) {
-            options.put(LEFT_OUT, leftOut);
-        }
+        Map<String, String> options = notesOf(append.query(), target);
         if (options.isEmpty()) {
             return append;
         }
         DataSourceV2Relation noted = noting(options, target, append.writeOptions());
         return append.copy(
                 noted, append.query(), optionsOf(noted), append.isByName(), append.write(), append.analyzedQuery());
+    }
+
+    /** One that finds no row to delete commits as an append. */
+    static LogicalPlan addTo(OverwriteByExpression overwrite, DataSourceV2Relation target) {
+        Map<String, String> options = notesOf(overwrite.query(), target);
+        if (options.isEmpty()) {
+            return overwrite;
+        }
+        DataSourceV2Relation noted = noting(options, target, overwrite.writeOptions());
+        return overwrite.copy(
+                noted,
+                overwrite.deleteExpr(),
+                overwrite.query(),
+                optionsOf(noted),
+                overwrite.isByName(),
+                overwrite.write(),
+                overwrite.analyzedQuery());
+    }
+
+    /** A {@code MERGE} that finds no row to change commits as an append. Iceberg checks what it has read. */
+    static LogicalPlan addTo(RowLevelWrite merge, DataSourceV2Relation target) {
+        if (!(target.table() instanceof SparkTable written)
+                || !isGuarded(written.table())
+                || !(merge.query() instanceof MergeRows rows)
+                || !(merge.table() instanceof DataSourceV2Relation operation)) {
+            return (LogicalPlan) merge;
+        }
+        Map<String, String> notes = noteOfFillers(rows, target, written.table());
+        return (LogicalPlan)
+                (notes.isEmpty() ? merge : merge.withNewTable(noting(notes, operation, Scala.immutableMap(Map.of()))));
     }
 
     static LogicalPlan addTo(WriteToMicroBatchDataSource epoch, DataSourceV2Relation target) {
@@ -101,6 +119,17 @@ final class AppendNotes {
 
     private static scala.collection.immutable.Map<String, String> optionsOf(DataSourceV2Relation target) {
         return Scala.immutableMap(target.options().asCaseSensitiveMap());
+    }
+
+    private static Map<String, String> notesOf(LogicalPlan query, DataSourceV2Relation target) {
+        if (!(target.table() instanceof SparkTable written) || !isGuarded(written.table())) {
+            return Map.of();
+        }
+        Map<String, String> notes = noteOfReads(query, written.table());
+        if (!target.skipSchemaResolution()) {
+            notes.putAll(noteOfFillers(query, target, written.table()));
+        }
+        return notes;
     }
 
     private static Map<String, String> noteOfReads(LogicalPlan query, Table table) {
@@ -145,14 +174,31 @@ final class AppendNotes {
                 .get();
     }
 
-    private static boolean isFilled(LogicalPlan rows, int column) {
+    private static Map<String, String> noteOfFillers(LogicalPlan rows, DataSourceV2Relation target, Table table) {
+        List<AttributeReference> columns = Scala.list(target.output());
+        String leftOut = IntStream.range(0, columns.size())
+                .filter(column -> hasFillers(rows, column, columns.get(column).name()))
+                .mapToObj(column ->
+                        table.schema().asStruct().field(columns.get(column).name()))
+                .map(field -> Integer.toString(field.fieldId()))
+                .collect(Collectors.joining(","));
+        return leftOut.isEmpty() ? Map.of() : Map.of(LEFT_OUT, leftOut);
+    }
+
+    /** Files do not show which clause made a row, so one clause with a filler puts all nulls of that column in doubt. */
+    private static boolean hasFillers(LogicalPlan rows, int column, String name) {
         if (rows instanceof WithCTE with) {
-            return isFilled(with.plan(), column);
+            return hasFillers(with.plan(), column, name);
         }
         if (rows instanceof MergeRows merge) {
+            // Its rows may begin with their operation.
+            int place = Scala.list(merge.output()).stream()
+                    .map(Attribute::name)
+                    .toList()
+                    .indexOf(name);
             return Scala.list(merge.notMatchedInstructions()).stream()
                     .flatMap(clause -> Scala.list(clause.outputs()).stream())
-                    .allMatch(values -> isFiller(values.apply(column)));
+                    .anyMatch(values -> isFiller(values.apply(place)));
         }
         return rows instanceof Project project
                 && isFiller((Expression) project.projectList().apply(column));

@@ -6,6 +6,8 @@ import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
 import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
+import org.apache.spark.sql.catalyst.plans.logical.RowLevelWrite;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.catalyst.plans.logical.WithCTE;
 import org.apache.spark.sql.catalyst.rules.Rule;
@@ -40,6 +42,16 @@ public final class TidemarkExtensions implements SparkSessionExtensionsProvider 
                         && append.table() instanceof DataSourceV2Relation target
                         && isIceberg(target)) {
                     return AppendNotes.addTo(append, target);
+                }
+                if (plan instanceof OverwriteByExpression overwrite
+                        && overwrite.table() instanceof DataSourceV2Relation target
+                        && isIceberg(target)) {
+                    return AppendNotes.addTo(overwrite, target);
+                }
+                if (plan instanceof RowLevelWrite merge
+                        && merge.originalTable() instanceof DataSourceV2Relation target
+                        && isIceberg(target)) {
+                    return AppendNotes.addTo(merge, target);
                 }
                 return plan instanceof WriteToMicroBatchDataSource epoch
                                 && epoch.relation().exists(AppendRule::isIceberg)

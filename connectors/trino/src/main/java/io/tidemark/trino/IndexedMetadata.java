@@ -8,6 +8,7 @@ import io.trino.plugin.iceberg.IcebergColumnHandle;
 import io.trino.plugin.iceberg.IcebergMetadata;
 import io.trino.plugin.iceberg.IcebergTableHandle;
 import io.trino.plugin.iceberg.IcebergTableName;
+import io.trino.plugin.iceberg.IcebergWritableTableHandle;
 import io.trino.plugin.iceberg.LoadedTables;
 import io.trino.spi.classloader.ThreadContextClassLoader;
 import io.trino.spi.connector.ColumnHandle;
@@ -18,6 +19,7 @@ import io.trino.spi.connector.ConnectorMetadata;
 import io.trino.spi.connector.ConnectorPartitioningHandle;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.connector.ConnectorTableLayout;
 import io.trino.spi.connector.ConnectorTableMetadata;
 import io.trino.spi.connector.Constraint;
 import io.trino.spi.connector.ConstraintApplicationResult;
@@ -44,7 +46,7 @@ import org.apache.iceberg.TableScan;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
 
-/** Notes a table's indexes in each handle that the optimizer derives. Iceberg's answers are otherwise unchanged. */
+/** Notes a table's indexes in each handle that the optimizer derives. Iceberg's answers are otherwise unchanged, except for {@link PartialInserts}. */
 final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
     static final PropertyMetadata<Boolean> USE_INDEXES = PropertyMetadata.booleanProperty(
             "use_indexes", "Ask Tidemark for the rows of selective scans", true, false);
@@ -53,6 +55,9 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
     private final PlanClient client;
     /** By table and snapshot, a scan of no rows for each one that an index may serve. */
     private final Map<Map.Entry<SchemaTableName, Long>, TableScan> reads = new ConcurrentHashMap<>();
+
+    /** Trino asks about missing columns with no table, but only after it has asked for its target's layout. */
+    private volatile Optional<SchemaTableName> targetOfPartialInserts = Optional.empty();
 
     IndexedMetadata(ConnectorMetadata iceberg, IcebergMetadata transaction, PlanClient client) {
         super(iceberg, TidemarkConnector.LOADER);
@@ -111,9 +116,26 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
     }
 
     @Override
+    public Optional<ConnectorTableLayout> getInsertLayout(ConnectorSession session, ConnectorTableHandle table) {
+        Optional<ConnectorTableLayout> layout = super.getInsertLayout(session, table);
+        targetOfPartialInserts = Optional.of((IcebergTableHandle) table)
+                .filter(target -> layout.isEmpty() && PartialInserts.suit(target))
+                .map(IcebergTableHandle::getSchemaTableName);
+        return layout;
+    }
+
+    @Override
+    public boolean supportsMissingColumnsOnInsert() {
+        return targetOfPartialInserts.isPresent();
+    }
+
+    @Override
     public TableStatisticsMetadata getStatisticsCollectionMetadataForWrite(
             ConnectorSession session, ConnectorTableMetadata table, boolean replace) {
-        return DistinctValuesSketch.usedIn(super.getStatisticsCollectionMetadataForWrite(session, table, replace));
+        // Trino fails on statistics of a missing column, and Tidemark's catalog keeps none.
+        return targetOfPartialInserts.equals(Optional.of(table.getTable()))
+                ? TableStatisticsMetadata.empty()
+                : DistinctValuesSketch.usedIn(super.getStatisticsCollectionMetadataForWrite(session, table, replace));
     }
 
     @Override
@@ -129,7 +151,9 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
             ConnectorSession session, ConnectorTableHandle table, List<ColumnHandle> columns, RetryMode retries) {
         ConnectorInsertTableHandle begun = super.beginInsert(session, table, columns, retries);
         reportReadsOf(table);
-        return begun;
+        return targetOfPartialInserts.isPresent()
+                ? PartialInserts.narrowed((IcebergWritableTableHandle) begun, columns)
+                : begun;
     }
 
     @Override

@@ -155,7 +155,7 @@ final class CommitLoader {
         claims.forEach(scheduler::await);
         if (catalog != null) {
             catalog.putInOrder(parts);
-            parts.forEach(part -> part.omissions().addToAllRows(catalog.leftOutOf(table.schema())));
+            new Fillers(node, leader.term().state().header(), catalog.leftOutOf(table.schema())).noteIn(parts);
         }
         SnapshotTerms terms = withUnitsOf(parts, catalog == null ? SnapshotTerms.NONE : catalog.terms());
         new EpochNumbers(node, leader.term().state())

@@ -91,7 +91,7 @@ public record ReplacedValues(TableState table, TableReader reader) {
                                     node.parquet()
                                             .open(file)
                                             .lacking(table.schema().columns())));
-            parts.forEach(part -> part.omissions().addToAllRows(leftOut));
+            new Fillers(node, table.header(), leftOut).noteIn(parts);
             requireNoneLostBy(parts);
         }
     }

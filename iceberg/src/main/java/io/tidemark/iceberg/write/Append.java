@@ -270,7 +270,10 @@ final class Append {
                 .mapToObj(i -> sources.get(i).location());
         // The commit uses them up, so that cleanup deletes them.
         List<String> usedUp = Stream.concat(copied, files.deletesInStore()).toList();
-        List<Column> leftOut = leftOutOf(table.schema());
+        List<Column> leftOut = Stream.concat(
+                        leftOutOf(table.schema()).stream(), copies.filledIn(sources, kept).stream())
+                .distinct()
+                .toList();
         return new Prepared(
                 kept,
                 (terms, keysUnwrittenSince) -> new Commit(

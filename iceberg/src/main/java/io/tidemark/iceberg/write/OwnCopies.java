@@ -15,9 +15,11 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Upload;
 import io.tidemark.timeline.state.TableHeader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.iceberg.TableProperties;
 
 /**
@@ -38,6 +40,21 @@ record OwnCopies(Storage context, TableHeader table, boolean deletesAfter503) {
     /** The files to commit, in the same order. */
     List<ParquetSource> inPlaceOf(List<ParquetSource> files) {
         return context.scheduler().map(files, PARALLEL_COPIES, file -> atRisk(file) ? copyOf(file) : file);
+    }
+
+    /** The columns that all of a keyed table's new files lack, if a copy that was written anew has nulls in their place. */
+    List<Column> filledIn(List<ParquetSource> files, List<ParquetSource> copies) {
+        if (!table.schema().keyed()
+                || IntStream.range(0, files.size())
+                        .allMatch(i ->
+                                files.get(i).footerChecksum() == copies.get(i).footerChecksum())) {
+            return List.of();
+        }
+        List<Column> lacked = new ArrayList<>(table.schema().columns());
+        for (int i = 0; i < files.size() && !lacked.isEmpty(); i++) {
+            lacked.retainAll(context.parquet().open(files.get(i)).lacking(lacked));
+        }
+        return lacked;
     }
 
     /** Other files from outside the store were there before the commit, so its failure does not delete them. */
