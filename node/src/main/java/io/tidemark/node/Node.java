@@ -10,6 +10,7 @@ import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cleanup.StagedTables;
+import io.tidemark.engine.cluster.dispatch.OwnDeaths;
 import io.tidemark.engine.cluster.identity.Proofs;
 import io.tidemark.engine.cluster.identity.StaleProofs;
 import io.tidemark.engine.cluster.panel.Panelist;
@@ -260,6 +261,11 @@ public final class Node implements AutoCloseable {
             SlotNotes notes = notesDir == null ? SlotNotes.NONE : new FolderSlotNotes(notesDir, era, scheduler);
             Server server = new Server(context, url, imports, roster, new LogMemory(era.firstInstant(), notes));
             stops.push(() -> scheduler.awaitDone(scheduler.start(eras::leave), LONGEST_LEAVING));
+            if (options.role.works() && notesDir != null) {
+                OwnDeaths deaths = new OwnDeaths(new FolderStore(notesDir.resolve("tasks")), url, scheduler).recall();
+                stops.push(deaths::close);
+                server.board().heed(deaths);
+            }
             stops.push(server::close);
             // Until then requests get a quick 503, so that clients use another server and do not wait for this one.
             CompletableFuture<?> loading = scheduler.start(server::openTables);

@@ -59,8 +59,7 @@ final class Casualties {
                 ticket.deadWorkers.stream().map(Casualties::nodeOf).distinct().count();
         boolean enough = nodes >= MOST_DEATHS || (deaths >= MOST_DEATHS && !anotherHasYetToTry(ticket, all, nowNanos));
         if (!enough && !(bans.get(Subject.of(ticket)) instanceof Ban earlier && earlier.onTrial)) {
-            ticket.restUntilNanos =
-                    nowNanos + quadrupled(FIRST_REST, Math.min(deaths, MOST_DEATHS - 1) - DEATHS_OF_A_SUSPECT);
+            ticket.restUntilNanos = nowNanos + restAfter(Math.min(deaths, MOST_DEATHS - 1));
             return false;
         }
         if (!isBanned(ticket, nowNanos)) {
@@ -127,6 +126,11 @@ final class Casualties {
 
     private static boolean isSuspect(Ticket ticket) {
         return ticket.deadWorkers.size() >= DEATHS_OF_A_SUSPECT;
+    }
+
+    /** In nanoseconds. */
+    static long restAfter(int deaths) {
+        return quadrupled(FIRST_REST, deaths - DEATHS_OF_A_SUSPECT);
     }
 
     private static long quadrupled(Duration first, int times) {

@@ -55,6 +55,7 @@ public final class TaskBoard implements StoreQueues.Workers {
     /** They fail at the next review, outside the lock. */
     private final List<Ticket> banned = new ArrayList<>();
 
+    private @Nullable OwnDeaths ownDeaths;
     private long nextLeaseId;
     private int mostSlots;
     private @Nullable List<String> byName;
@@ -65,6 +66,11 @@ public final class TaskBoard implements StoreQueues.Workers {
         this.writes = writes;
         // Workers may still report leases from before this server restarted.
         this.nextLeaseId = scheduler.random().nextLong();
+    }
+
+    /** For a node of both roles, before its worker starts. */
+    public synchronized void heed(OwnDeaths deaths) {
+        ownDeaths = deaths;
     }
 
     /** For a task of no table's job. */
@@ -143,12 +149,15 @@ public final class TaskBoard implements StoreQueues.Workers {
         }
         awaitNews(seat, reply, standsStill && busy, forNews ? betweenNews() : POLL_WAIT);
         boolean behind;
+        Runnable awaitNote;
         long standstillNanos = standsStill ? writes.standstill().toNanos() : 0;
         synchronized (this) {
             reply.complete(Map.of());
             behind = shares.anyIsBehind();
             seat.toldToStandUntilNanos = scheduler.nanoTime() + standstillNanos;
+            awaitNote = ownDeaths == null ? () -> {} : ownDeaths.note(seat);
         }
+        awaitNote.run();
         return new Message.Assignments(
                 scheduler.await(reply).entrySet().stream()
                         .map(lease -> new Message.Assignment(
@@ -218,6 +227,9 @@ public final class TaskBoard implements StoreQueues.Workers {
                 ticket.attempts.blame(seat, now);
                 ticket.succeeded = true;
                 casualties.succeeded(ticket);
+                if (ownDeaths != null) {
+                    ownDeaths.succeeded(ticket);
+                }
             } else if (!ticket.result.isDone() && !ticket.bound) {
                 ticket.attempts.failed(seat, failure, now);
                 Optional<Failure> verdict = ticket.attempts.verdict(seats.values(), ticket.group, now);
@@ -426,6 +438,7 @@ public final class TaskBoard implements StoreQueues.Workers {
                         spread,
                         ticket -> !seat.runs(ticket)
                                 && Casualties.mayRun(ticket, seat, seats.values(), scheduler.nanoTime())
+                                && (ownDeaths == null || ownDeaths.mayRun(ticket, seat))
                                 && ticket.attempts.isTurnOf(seat, seats.values(), scheduler.nanoTime()));
     }
 }
