@@ -9,3 +9,11 @@
 **Cost.** One more listing for each `unerased` and purge.
 
 **Test.** `LogTest.aCopyOrDraftThatOutlivesItsSlotStillCountsAsPartOfTheLog`.
+
+## A slot that landed after its trim
+
+The same tester delayed one put of a slot. The server went on by its repeat, the row was purged, and then the first put brought the key back. `unerased` named nothing, since that slot by itself erases nothing, and the later ones that did were gone.
+
+**Fix.** The log counts as clean only if its slots are unbroken and reach the oldest checkpoint.
+
+**Test.** `LogTest.aSlotThatLandsAfterItsTrimStillCountsAsPartOfTheLog`.

@@ -311,7 +311,12 @@ public final class TableLog {
         LongSummaryStatistics checkpointed =
                 listed(checkpoints).mapToLong(TableLog::slotOf).summaryStatistics();
         long firstSlot = kept.isEmpty() ? checkpointed.getMax() + 1 : kept.getFirst();
+        // A put that lands after its trim leaves a slot whose successors, which may have erased its values, are gone.
+        boolean unbroken = kept.isEmpty()
+                || (kept.getLast() - firstSlot + 1 == kept.size()
+                        && (checkpointed.getCount() == 0 || kept.getLast() >= checkpointed.getMin()));
         return kept.size() <= mostSlots
+                && unbroken
                 && checkpointed.getMin() >= firstSlot - 1
                 && copies().through(firstSlot - 1).isEmpty()
                 && kept.stream()

@@ -58,6 +58,28 @@ class LogTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlotThatLandsAfterItsTrimStillCountsAsPartOfTheLog(boolean logGoesOn) {
+        ObjectStore alone = new MemoryStore();
+        TableLog log = new TableLog(alone, "t1");
+        log.create(Fixtures.HEADER, 0);
+        byte[] first = alone.get(log.slot(1));
+        Timeline timeline = new Timeline(log, scheduler);
+        Sequencer sequencer = Sequencer.takeOver(timeline, scheduler, timeline.fresh(), "server");
+        scheduler.await(sequencer.submit(Fixtures.commit("a"), Duration.ZERO));
+        log.writeCheckpoint(timeline.fresh());
+        log.trimThrough(timeline.fresh().slot());
+        if (logGoesOn) {
+            scheduler.await(sequencer.submit(Fixtures.commit("b"), Duration.ZERO));
+        }
+        assertThat(log.holdsOnly(_ -> true, 9)).isTrue();
+
+        log.tryWrite(1, first);
+
+        assertThat(log.holdsOnly(_ -> true, 9)).isFalse();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"", "drafts/token-"})
     void aCopyOrDraftThatOutlivesItsSlotStillCountsAsPartOfTheLog(String kind) {
         ObjectStore alone = new MemoryStore();
