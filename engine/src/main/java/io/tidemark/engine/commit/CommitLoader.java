@@ -32,6 +32,7 @@ import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -188,16 +189,24 @@ final class CommitLoader {
                 && InputProperties.isStrict(leader.term().state());
     }
 
-    /** What went to a blank disk would be missing once the right one is back. The check runs beside the reads of the parts. */
+    /**
+     * What went to a blank disk would be missing once the right one is back. The check runs beside the reads of the parts, but
+     * before them where the right one can come back between two requests.
+     */
     private List<CompletableFuture<?>> checkClaims() {
         StoreHealth stores = node.store().health();
         Stream<String> locations = Stream.concat(
                 tokens.stream().flatMap(PartToken::locations),
                 catalog == null ? Stream.empty() : catalog.sources().stream().map(ParquetSource::location));
-        return WholeObjects.oneOfEachStore(node.store(), locations).stream()
+        Collection<String> ofEachStore = WholeObjects.oneOfEachStore(node.store(), locations);
+        List<CompletableFuture<?>> claims = ofEachStore.stream()
                 .<CompletableFuture<?>>map(
                         location -> node.scheduler().start(() -> stores.requireClaimBeside(location)))
                 .toList();
+        if (ofEachStore.stream().anyMatch(stores::mayBeSwapped)) {
+            claims.forEach(node.scheduler()::await);
+        }
+        return claims;
     }
 
     /** Below that level the units were recorded at the upload. */

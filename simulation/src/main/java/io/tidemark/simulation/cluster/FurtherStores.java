@@ -174,6 +174,12 @@ public final class FurtherStores {
             all.delete(locations.stream().map(this::nameOf).filter(this::isOwn).toList());
         }
 
+        /** A store that locks names stands for MinIO, which has a host of its own. */
+        @Override
+        public Optional<String> endpointOf(String location) {
+            return Optional.of(address.getHost()).filter(_ -> all.locksNames(location));
+        }
+
         @Override
         public String uriOf(String location) {
             return Locations.isUri(location) ? location : "s3://" + address.getHost() + "/" + location;

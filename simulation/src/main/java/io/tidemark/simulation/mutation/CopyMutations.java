@@ -50,6 +50,24 @@ final class CopyMutations {
                     "Leave the earlier one open",
                     new Edit("StalledSlots", "fillHolesThrough(slot - 1);", "")),
             new Mutation(
+                            "slot-after-claim",
+                            "Where a store can be swapped, a slot is read back after the claim",
+                            "Believe the put and the claim",
+                            new Edit("SlotWriter", "!isStillThere(slot, bytes, seemsLocked)", "false"))
+                    .shownBy("BlankStoreTest#aSlotThatWent*"),
+            new Mutation(
+                            "read-after-claim",
+                            "There a reader reads the last new slot again after the claim",
+                            "Believe the first read and the claim",
+                            new Edit("LossCheck", "!batches.isEmpty() && log.mayBeSwapped()", "false"))
+                    .shownBy("BlankStoreTest#aSlotThatIsGone*"),
+            new Mutation(
+                            "part-after-claim",
+                            "There a part is read after the claim",
+                            "Read it beside the claim",
+                            new Edit("CommitLoader", "claims.forEach(node.scheduler()::await);", ""))
+                    .shownBy("BlankStoreTest#aPartThatIsGone*"),
+            new Mutation(
                             "hole-won",
                             "A stalled slot is passed only if its copy has won",
                             "Take any answer for a win",

@@ -4,11 +4,13 @@ import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.FurtherStores;
 import io.tidemark.simulation.model.Write;
+import io.tidemark.simulation.world.Hold;
 import io.tidemark.store.ClusterStore;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
@@ -26,7 +28,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -53,6 +57,80 @@ class BlankStoreTest {
 
             swapBack.run();
             story.await("the commit", () -> Client.succeeds(() -> story.client.commit(write)));
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MAIN_STORE_WITH_THE_LOG", "LOG_STORE"})
+    void aSlotThatWentThereBetweenTwoSightingsOfTheClaimIsNotAcknowledged(Blank blank) {
+        tellOfAHost(blank, story -> {
+            Write write = story.request(story.upload(story.spec(), row(1, "second")));
+            story.cluster.faults().swallow(name -> name.matches(".*/(slots|copies)/.*"), Duration.ofMillis(500));
+
+            story.await("the commit", () -> Client.succeeds(() -> story.client.commit(write)));
+
+            assertThat(story.cluster.oracle().model().instantOf(write)).isPresent();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MAIN_STORE_WITH_THE_LOG", "MAIN_STORE_BESIDE_THE_LOG"})
+    void aPartThatIsGoneOnceTheClaimIsBackIsNotCommitted(Blank blank) {
+        tellOfAHost(blank, story -> {
+            Write write = story.request(story.upload(story.spec(), row(1, "second")));
+            List<Hold> looks = holdLooksForTheClaim(story, "server");
+            CompletableFuture<Boolean> commit = story.meanwhile(writer -> Client.succeeds(() -> writer.commit(write)));
+            story.reach(looks.getFirst());
+            story.client.process().sleep(Duration.ofMillis(200));
+
+            story.cluster
+                    .faults()
+                    .refuse(
+                            call -> call.subject().contains("/uploads/"),
+                            _ -> ErrorCode.UNAVAILABLE.error("Gone"),
+                            Duration.ofHours(1));
+            looks.forEach(Hold::release);
+
+            story.client.process().sleep(Duration.ofSeconds(2));
+            assertThat(story.cluster.oracle().model().instantOf(write)).isEmpty();
+            story.cluster.faults().heal();
+            story.outcomeOf(commit);
+        });
+    }
+
+    @Test
+    void aSlotThatIsGoneOnceTheClaimIsBackIsNotBelieved() {
+        tellOfAHost(Blank.LOG_STORE, story -> {
+            Timeline reader = new Timeline(
+                    new TableLog(story.client.store(), story.state().id()), story.client.process());
+            long slot = reader.fresh().slot();
+            story.write(row(1, "second"));
+            List<Hold> looks =
+                    holdLooksForTheClaim(story, story.client.process().name());
+            CompletableFuture<?> read = story.client.process().fork(reader::fresh);
+            story.reach(looks.getFirst());
+
+            for (String name : List.of("log/%s/slots/%016d", "log/%s/witness/copies/%016d")) {
+                story.cluster.faults().hide(name.formatted(story.state().id(), slot + 1), Duration.ofSeconds(1));
+            }
+            looks.forEach(Hold::release);
+
+            assertThatThrownBy(() -> story.outcomeOf(read)).hasMessageContaining("wrong disk");
+            story.cluster.faults().heal();
+        });
+    }
+
+    private static List<Hold> holdLooksForTheClaim(Story story, String process) {
+        return Stream.generate(() -> story.hold(call ->
+                        call.from().startsWith(process) && call.subject().endsWith(WatchedStore.CLAIM)))
+                .limit(20)
+                .toList();
+    }
+
+    private static void tellOfAHost(Blank blank, Consumer<Story> script) {
+        tell(blank, (story, _) -> {
+            story.cluster.faults().letStoreLockNames();
+            script.accept(story);
         });
     }
 

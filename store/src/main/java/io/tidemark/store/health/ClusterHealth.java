@@ -177,10 +177,23 @@ public final class ClusterHealth implements StoreHealth {
 
     @Override
     public void requireClaimBeside(String location) {
+        if (mayBeSwapped(location)) {
+            WatchedStore.requireClaim(holder.apply(location));
+            return;
+        }
         // No record can be written while the store of the log is blank.
         memberOf(location, holder)
                 .filter(member -> !member.store.equals(holder.apply("log/")))
                 .ifPresent(member -> WatchedStore.requireClaim(member.store));
+    }
+
+    /** On AWS a bucket's name is its identity. */
+    @Override
+    public boolean mayBeSwapped(String location) {
+        return !Locations.isUri(location)
+                && holder.apply(location) instanceof WatchedStore store
+                && store.isBucket()
+                && store.endpointOf(location).isPresent();
     }
 
     @Override

@@ -91,6 +91,14 @@ public interface StoreHealth {
         return false;
     }
 
+    /**
+     * Whether the address of that object's store can lead to another bucket from one request to the next, as a proxy's or a
+     * host's can. A write is then proved only by a look for the claim after it, and a read of the object after that.
+     */
+    default boolean mayBeSwapped(String location) {
+        return false;
+    }
+
     /** Whether two objects would share a store, though another could take one. */
     default boolean crowds(String location, String other) {
         return false;

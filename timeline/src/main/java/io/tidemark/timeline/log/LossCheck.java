@@ -5,6 +5,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.store.health.WatchedStore;
 import io.tidemark.timeline.log.SlotNotes.Note;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -153,13 +154,28 @@ final class LossCheck {
         return lookFor(slot, () -> log.copies().has(slot));
     }
 
-    /** Starts to ask whether the store is the log's own, and no blank one. Running the result throws if it is not. */
-    Runnable askAboutClaim() {
+    /**
+     * Starts to ask whether the batches after a slot came from the log's own store, and no blank one. Running the result throws
+     * if they did not.
+     */
+    Runnable askAboutClaim(long slot, List<byte[]> batches) {
         if (!log.stores().logsMayBeBlank()) {
             return () -> {};
         }
-        CompletableFuture<?> asked = scheduler.start(this::requireClaim);
+        CompletableFuture<?> asked = scheduler.start(() -> {
+            requireClaim();
+            if (!batches.isEmpty() && log.mayBeSwapped()) {
+                requireStillThere(slot + batches.size(), batches.getLast());
+            }
+        });
         return () -> scheduler.await(asked);
+    }
+
+    /** Each batch names the one before it, so the last speaks for all. */
+    private void requireStillThere(long slot, byte[] batch) {
+        if (log.read(slot).filter(stored -> Arrays.equals(stored, batch)).isEmpty() && log.trusts(slot)) {
+            throw WatchedStore.unclaimed("of the logs");
+        }
     }
 
     private void requireClaim() {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +103,7 @@ final class SlotWriter {
                 List.of(overdueFor(bytes), scheduler.since(draftNanos).multipliedBy(3)));
         BooleanSupplier seemsLocked =
                 () -> mayStall && scheduler.since(sentNanos).compareTo(stall) >= 0;
-        CompletableFuture<Boolean> claimed = log.stores().logsMayBeBlank()
+        CompletableFuture<Boolean> claimed = log.stores().logsMayBeBlank() && !log.mayBeSwapped()
                 ? scheduler.fork(this::isStoreClaimed)
                 : CompletableFuture.completedFuture(true);
         if (!put(slot, bytes, seemsLocked)) {
@@ -113,7 +114,11 @@ final class SlotWriter {
             beginCopy(slot, bytes);
         }
         // A slow put may have been sent again, to a store that came back blank.
-        if (!scheduler.await(claimed) || (scheduler.since(sentNanos).compareTo(OVERDUE) >= 0 && !isStoreClaimed())) {
+        boolean looksAfter = log.mayBeSwapped() || scheduler.since(sentNanos).compareTo(OVERDUE) >= 0;
+        if (!scheduler.await(claimed) || (looksAfter && !isStoreClaimed())) {
+            return false;
+        }
+        if (log.mayBeSwapped() && !isStillThere(slot, bytes, seemsLocked)) {
             return false;
         }
         // A pause may also fall between that look and the put.
@@ -278,6 +283,14 @@ final class SlotWriter {
     private boolean isStoreClaimed() {
         return !log.stores().logsMayBeBlank()
                 || promptly(() -> Optional.of(log.stores().logsAreClaimed()));
+    }
+
+    /** The put may have gone to a blank bucket just before the right one came back with its claim. */
+    private boolean isStillThere(long slot, byte[] bytes, BooleanSupplier seemsLocked) {
+        Predicate<Optional<byte[]>> isOwn =
+                found -> found.filter(stored -> Arrays.equals(stored, bytes)).isPresent();
+        return promptly(() -> Optional.of(
+                (seemsLocked.getAsBoolean() && isOwn.test(log.copies().read(slot))) || isOwn.test(log.stored(slot))));
     }
 
     private boolean isAboveBoundary(long slot) {

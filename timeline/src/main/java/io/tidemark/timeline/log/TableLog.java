@@ -339,6 +339,10 @@ public final class TableLog {
         return store.health();
     }
 
+    boolean mayBeSwapped() {
+        return stores().mayBeSwapped(slots);
+    }
+
     SlotCopies copies() {
         return nearWitness.copies();
     }

@@ -337,7 +337,7 @@ public final class Timeline {
         if (light) {
             Runnable awaitWitness = losses.askAboutAbsent(from.slot() + batches.size() + 1);
             Runnable awaitAnnounced = announce(from.slot() + batches.size());
-            Runnable awaitClaim = losses.askAboutClaim();
+            Runnable awaitClaim = losses.askAboutClaim(from.slot(), batches);
             if (log.trusts(from.slot() + 1)) {
                 awaitClaim.run();
                 awaitAnnounced.run();
@@ -365,7 +365,7 @@ public final class Timeline {
             List<byte[]> batches = readAfter(reached.slot());
             Runnable awaitWitness = losses.askAboutAbsent(reached.slot() + batches.size() + 1);
             Runnable awaitAnnounced = announce(reached.slot() + batches.size());
-            Runnable awaitClaim = losses.askAboutClaim();
+            Runnable awaitClaim = losses.askAboutClaim(reached.slot(), batches);
             if (!log.trusts(reached.slot() + 1)) {
                 reached = checkpointAfter(reached).orElseThrow(log::missingCheckpoint);
                 continue;
