@@ -38,7 +38,7 @@ A stalled put may still land, so nobody may give its slot to another batch. But 
 - If the slot's put stalls, the sequencer marks a hole, puts the copy, and goes on. A successor that finds the slot locked does the same with the draft. That is no different from the sequencer's own copy landing late.
 - A read of a locked name asks a listing after 200 ms, which shows that it is absent.
 
-Drafts are ordinary objects beside the copies, so every trim lists and deletes them. Three rules came from reasoning about what could go wrong.
+Drafts are ordinary objects beside the copies, so every trim lists and deletes them. Three rules came from reasoning about what could go wrong, and the first has [since gone](#a-second-stalled-put).
 
 | Rule | Reason |
 | --- | --- |
@@ -54,7 +54,20 @@ I looked for a way with one round trip and found none. An acknowledgement needs 
 
 I first left a successor's hole for the next trim to fill. A tester of the fix showed that the runbook's step for a lost slot then deleted the hole's only copy. Each term now fills it once the lock has gone (`aHoleIsFilledOnceItsLockHasGone`).
 
-**What is left.** That tester also stopped commits for 26 s with a second stalled put, which waits for the first one's lock. A fence has rivals, so its slot cannot be decided for it (`known-bugs/stores/70`). A step also still lasts as long as a stall of the whole store.
+**What is left.** A fence has rivals, so its slot cannot be decided for it (`known-bugs/stores/70`). A step also still lasts as long as a stall of the whole store.
 
-**Tests.** `StalledPutTest`, `WrappersTest.aListingAnswersForANameThatAStalledPutHasLocked`, and a quarter of the random seeds. The mutations are `one-hole`, `hole-won` and `hole-filled`.
-The oracle had refused any slot after one with only a copy. On a store that locks names it now allows one that is marked, checks what lands in it, and refuses a second.
+**Tests.** `StalledPutTest`, `WrappersTest.aListingAnswersForANameThatAStalledPutHasLocked`, and a quarter of the random seeds. The mutations are `every-hole`, `hole-won` and `hole-filled`.
+The oracle had refused any slot after one with only a copy. On a store that locks names it now allows those that are marked, and checks what lands in them.
+
+## A second stalled put
+
+That tester also stopped commits for 26 s with two stalled puts, 3 s apart. The second hole had to wait until the first was filled, and so for its lock.
+
+**Fix.** The rule of one hole served only readers, so they now cross any number. If a second reading also ends at a slot with a copy, the reader looks for that slot's mark, and reads again for as long as it finds one. A slot that was absent after its commit had been acknowledged always has that mark. Only a trim deletes it, so the reader asks the boundary after the mark.
+Reading until no copy is ahead would be simpler, but might never end under a busy writer.
+
+**Result.** Both commits of that script took 0.5 s. Holes need feature level 5, so no earlier release meets one.
+
+**Cost.** Two more `HEAD`s for a reading that is overtaken twice, on stores other than AWS.
+
+**Tests.** `StalledPutTest.severalStallsInARowHoldNoCommitAndHideNoneFromAReader` and `aSuccessorGoesOnPastTwoStalls`. The oracle had refused a second hole, which was the old rule itself. It still demands each hole's mark and bytes, and judges every read.

@@ -82,7 +82,7 @@ public final class Oracle implements StoreWatcher {
     private final List<TableState> statesBySlot = new ArrayList<>(List.of(TableState.UNBORN));
     private long slots;
     private byte @Nullable [] onlyCopied;
-    /** The slot that the log has passed while it had only its copy, with that copy. */
+    /** The slots that the log has passed while they had only their copies, with those copies. */
     private final Map<Long, byte[]> hole = new HashMap<>();
 
     private @Nullable ModelSource source;
@@ -355,7 +355,6 @@ public final class Oracle implements StoreWatcher {
             world.reach(RarePath.LOG_PASSED_A_HOLE);
             hole.put(slots, onlyCopied);
         }
-        Violation.unless(!copy || hole.isEmpty(), () -> "Slot " + slot + " has only a copy, as has " + hole.keySet());
         onlyCopied = copy ? bytes : null;
         Violation.unless(slot == ++slots, () -> "Slot " + slot + " was written before slot " + slots);
         Batch batch = TableLog.decode(bytes, location);

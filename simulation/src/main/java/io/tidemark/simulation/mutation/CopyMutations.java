@@ -45,10 +45,11 @@ final class CopyMutations {
                     "Fence after the hole",
                     new Edit("SlotWriter", "log.storeFromItsCopy(before.slot());", "")),
             new Mutation(
-                    "one-hole",
-                    "A log has at most one slot with only its copy",
-                    "Leave the earlier one open",
-                    new Edit("StalledSlots", "fillHolesThrough(slot - 1);", "")),
+                            "every-hole",
+                            "A reader crosses every slot that has only its copy",
+                            "Stop at the second",
+                            new Edit("Timeline", "log.stalledSlots().mayHavePassed(end.slot() + 1)", "false"))
+                    .shownBy("StalledPutTest#severalStalls*"),
             new Mutation(
                             "slot-after-claim",
                             "Where a store can be swapped, a slot is read back after the claim",

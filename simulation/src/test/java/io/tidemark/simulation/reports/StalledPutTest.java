@@ -3,6 +3,7 @@ package io.tidemark.simulation.reports;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Machine;
@@ -10,6 +11,8 @@ import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Fate;
 import io.tidemark.simulation.world.Hold;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +34,50 @@ class StalledPutTest {
             assertThat(endsWithin(story, stall.commit, 1)).isTrue();
             assertThat(endsWithin(story, commit(story, stall.sequencer, 3), 1)).isTrue();
             stall.end();
+        });
+    }
+
+    @Test
+    void severalStallsInARowHoldNoCommitAndHideNoneFromAReader() {
+        tell(story -> {
+            Timeline reader = new Timeline(
+                    new TableLog(story.client.store(), story.state().id()), story.client.process());
+            reader.fresh();
+            // The witness would tell the reader how far to go, but reads do without it.
+            story.cluster
+                    .faults()
+                    .refuse(
+                            call -> call.from().equals(story.client.process().name())
+                                    && call.verb() == Call.Verb.LIST
+                                    && call.subject().startsWith("witness/"),
+                            _ -> ErrorCode.UNAVAILABLE.error("Away"),
+                            Duration.ofMinutes(1));
+            List<Stall> stalls = new ArrayList<>();
+
+            for (int i = 0; i < 3; i++) {
+                stalls.add(new Stall(story));
+                assertThat(endsWithin(story, stalls.getLast().commit, 1)).isTrue();
+            }
+
+            assertThat(stalls).noneMatch(stall -> story.cluster.stores(stall.slot));
+            assertThat(reader.fresh().state().instant())
+                    .isGreaterThanOrEqualTo(story.outcomeOf(stalls.getLast().commit));
+            stalls.forEach(Stall::end);
+        });
+    }
+
+    @Test
+    void aSuccessorGoesOnPastTwoStalls() {
+        tell(story -> {
+            Stall first = new Stall(story);
+            story.outcomeOf(first.commit);
+            Stall second = new Stall(story);
+            second.sequencer.process().pause();
+
+            assertThat(endsWithin(story, commit(story, second.other, 3), 3)).isTrue();
+            second.sequencer.process().resume();
+            first.end();
+            second.end();
         });
     }
 

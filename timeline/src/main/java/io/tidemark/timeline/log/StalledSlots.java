@@ -55,15 +55,20 @@ final class StalledSlots {
         store.ping(log.slot(slot));
     }
 
-    /** Returns true if the slot is absent, and is now this batch's. A reader finds its way across only one hole. */
+    /** Returns true if the slot is absent, and is now this batch's. */
     boolean decideByCopy(long slot, byte[] batch) {
-        fillHolesThrough(slot - 1);
         if (log.highestSlotAfter(slot - 1) > 0) {
             return false;
         }
         // An empty one would pass for a claim, and stay for ever.
         store.put(holes + TableLog.digits(slot), HOLE.seal(TableLog.digits(slot).getBytes(StandardCharsets.UTF_8)));
         return log.copies().put(slot, batch);
+    }
+
+    /** Whether the log may have gone on while this slot was absent. A trim takes the mark, so the boundary is asked after it. */
+    boolean mayHavePassed(long slot) {
+        return (store.locksNames(holes) || log.mayBeSwapped())
+                && (store.stat(holes + TableLog.digits(slot)).isPresent() || log.isBelowBoundary(slot));
     }
 
     /** Waits for as long as one is locked. */

@@ -282,7 +282,12 @@ public final class Timeline {
             long promised = promisedInstant.get();
             long promisedSlot = losses.mustReach();
             Head end = findEnd.get();
-            if (end.slot() >= promisedSlot && end.slot() < losses.mustReach()) {
+            // After a second reading, only a hole can hide what was acknowledged before the first.
+            for (boolean first = true;
+                    end.slot() >= promisedSlot
+                            && end.slot() < losses.mustReach()
+                            && (first || log.stalledSlots().mayHavePassed(end.slot() + 1));
+                    first = false) {
                 // Only a reading that begins after the witness has answered can show a loss.
                 promisedSlot = losses.mustReach();
                 end = findEnd.get();
