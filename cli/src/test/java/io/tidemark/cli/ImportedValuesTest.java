@@ -114,6 +114,23 @@ class ImportedValuesTest {
         assertThat(shell.rows("scan texts")).containsExactly("2,1", "2,2", "2,3");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"monday", "orders/store=7"})
+    void aPlainFolderHidesNoLevelFromAKeyedTable(String between) throws IOException {
+        String table = "hidden" + between.length();
+        Path uk = save(table + "/region=uk/" + between + "/a", "id:long", "{\"id\":1}");
+        Path fr = save(table + "/region=fr/" + between + "/a", "id:long", "{\"id\":1}");
+        String command = "import " + table + " lake/" + table;
+        shell.ok(command + "/region=uk --key id");
+
+        shell.fails(ExitCode.INVALID, command + "/region=fr", "another 'region'");
+        shell.fails(ExitCode.INVALID, "write " + table + " " + uk + " " + fr, "share a key");
+
+        Files.copy(fr, uk.resolveSibling("b.parquet"));
+        shell.ok(command + "/region=uk");
+        shell.ok("write " + table + " " + fr);
+    }
+
     @Test
     void twoDotsAfterALinkLeadToTheFolderAboveItsTarget() throws IOException {
         save("dots/a", "id:long", "{\"id\":1}");

@@ -62,8 +62,8 @@ public final class PathLevels {
         }
         if (imports
                 && files.stream()
-                        .anyMatch(file ->
-                                !levelsWithNoColumn(table.schema(), file).isEmpty())) {
+                        .anyMatch(
+                                file -> !levelsOfOneValue(table.schema(), file).isEmpty())) {
             // An earlier release noted no values, but its first file may still show them.
             if (passed.stream().noneMatch(level -> level.contains("="))
                     && table.file(0) instanceof DataFile first
@@ -103,7 +103,7 @@ public final class PathLevels {
     /** The levels above a file that no column takes, however it is reached. */
     public static Set<String> lostIn(Schema schema, List<String> locations) {
         return locations.stream()
-                .flatMap(file -> levelsWithNoColumn(schema, file).stream())
+                .flatMap(file -> allWithNoColumn(schema, file).stream())
                 .map(String::valueOf)
                 .collect(Collectors.toSet());
     }
@@ -112,7 +112,7 @@ public final class PathLevels {
     private static boolean addValues(Schema schema, List<String> files, Set<String> passed) {
         boolean grown = false;
         for (String file : files) {
-            List<PartitionFolder> levels = levelsWithNoColumn(schema, file);
+            List<PartitionFolder> levels = levelsOfOneValue(schema, file);
             for (PartitionFolder level : levels) {
                 String start = level.column().toLowerCase(Locale.ROOT) + "=";
                 if (!passed.contains(withValue(level)) && passed.stream().anyMatch(other -> other.startsWith(start))) {
@@ -145,7 +145,7 @@ public final class PathLevels {
         String passed = files.stream()
                 .flatMap(file -> Stream.concat(
                         unknownLevels(schema, file).stream(),
-                        levelsWithNoColumn(schema, file).stream().map(PathLevels::withValue)))
+                        allWithNoColumn(schema, file).stream().map(PathLevels::withValue)))
                 .map(level -> level.toLowerCase(Locale.ROOT))
                 .distinct()
                 .collect(Collectors.joining("/"));
@@ -171,6 +171,17 @@ public final class PathLevels {
                         .map(PartitionFolder::column)
                         .toList()
                 : List.of();
+    }
+
+    /** With a key, any level may be all that keeps one row from replacing another. */
+    private static List<PartitionFolder> levelsOfOneValue(Schema schema, String file) {
+        return schema.keyed() ? allWithNoColumn(schema, file) : levelsWithNoColumn(schema, file);
+    }
+
+    private static List<PartitionFolder> allWithNoColumn(Schema schema, String file) {
+        return PathValues.of(file).partitions().stream()
+                .filter(level -> !isColumn(schema, level))
+                .toList();
     }
 
     /** Those inside the outermost level that is a column, and those directly around it or the file. A plain folder ends a table. */
