@@ -1,5 +1,6 @@
 """Our own client with NumPy and pandas, which only this Python has."""
 
+import datetime
 import pathlib
 import sys
 
@@ -23,12 +24,16 @@ class ClientValuesTest(TableTest):
         for index, values, found in [
             ("by_day", [numpy.datetime64("2027-01-01", unit) for unit in "YMD"], 1),
             ("by_at", [numpy.datetime64("2027-01-01", unit) for unit in ["h", "m", "s", "ns"]], 1),
+            ("by_at", [datetime.date(2027, 1, 1), *(numpy.datetime64("2027-01-01", unit) for unit in "YMD")], 1),
+            ("by_at", [datetime.date(2026, 12, 31), pandas.Timestamp.min.to_datetime64()], 0),
             ("by_text_day", [pandas.NA, pandas.NaT, numpy.datetime64("NaT", "D"), numpy.ma.masked], 0),
             ("by_text_day", [kind(["NaT", "2027-01-01"]) for kind in [pandas.Series, polars.Series, pa.array]], 1),
         ]:
             for value in values:
                 with self.subTest(index=index, value=value):
                     self.assertEqual(table.index(index).count(tidemark.one_of([value])), found)
+        for start in datetime.date(2027, 1, 1), pandas.Timestamp.min, pandas.Timestamp.min.to_datetime64():
+            self.assertEqual(table.index("by_at").count(tidemark.between(start, datetime.date(2027, 1, 2))), 1)
 
     def test_a_missing_value_does_not_open_a_range(self) -> None:
         for missing in pandas.NA, pandas.NaT, numpy.datetime64("NaT", "D"), numpy.ma.masked, pa.scalar(None, pa.int8()):

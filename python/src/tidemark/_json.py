@@ -48,9 +48,10 @@ def to_json(value: object) -> object:
 
 
 def _of_datetime64(value: Any) -> str | None:
-    """Arrow knows no unit above a second."""
-    if str(value) == "NaT":
+    """Arrow knows no unit above a second, and NumPy overflows as it converts the least time of a finer one."""
+    text = str(value)
+    if text == "NaT":
         return None
-    has_time = "T" in str(value)
-    whole = value.astype("datetime64[s]" if has_time else "datetime64[D]")
-    return str(whole if whole == value else value)
+    if "." in text:
+        return text.rstrip("0").removesuffix(".")
+    return str(value.astype("datetime64[s]" if "T" in text else "datetime64[D]"))

@@ -1,6 +1,7 @@
 package io.tidemark.node.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.lookup.Condition;
@@ -14,16 +15,41 @@ import io.tidemark.node.http.Fields;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a lookup's condition, whose values take their types from the index's columns. */
 final class Conditions {
     private static final List<String> SIMPLE_KINDS = List.of("equals", "in", "prefix", "is_null");
+    private static final Pattern DAY = Pattern.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}");
+
+    private interface Probes {
+        @Nullable
+        Object of(Column column, JsonNode value);
+    }
 
     private Conditions() {}
 
-    static Condition parse(Fields request, List<Column> columns, Supplier<InputRules> rules) {
+    /** A day stands for its midnight in a timestamp with no zone, as in SQL. */
+    static Condition ofLookup(Fields request, List<Column> columns, Supplier<InputRules> rules) {
+        return parse(request, columns, rules, (column, value) -> probe(column, withTime(column, value)));
+    }
+
+    /** A day is refused for a timestamp, since whoever means to erase all of it would erase only its midnight. */
+    static Condition ofDeletion(Fields request, List<Column> columns, Supplier<InputRules> rules) {
+        return parse(request, columns, rules, Conditions::probe);
+    }
+
+    private static JsonNode withTime(Column column, JsonNode value) {
+        return column.type() == Type.Primitive.TIMESTAMP
+                        && value.isTextual()
+                        && DAY.matcher(value.textValue()).matches()
+                ? TextNode.valueOf(value.textValue() + "T00:00:00")
+                : value;
+    }
+
+    private static Condition parse(Fields request, List<Column> columns, Supplier<InputRules> rules, Probes probes) {
         request.value("equals").ifPresent(value -> checkSpelling(value, columns, rules));
         request.value("in").ifPresent(values -> values.forEach(value -> checkSpelling(value, columns, rules)));
         List<String> kinds =
@@ -41,12 +67,12 @@ final class Conditions {
                     "Invalid lookup: give exactly one of equals, in, prefix, from/to and is_null, not " + kinds);
         }
         return switch (kinds.getFirst()) {
-            case "equals" -> new Condition.In(List.<Object[]>of(leading(present(request, "equals"), columns)));
+            case "equals" -> new Condition.In(List.<Object[]>of(leading(present(request, "equals"), columns, probes)));
             case "in" ->
                 new Condition.In(request.array("in").stream()
-                        .map(value -> leading(value, columns))
+                        .map(value -> leading(value, columns, probes))
                         .toList());
-            case "prefix" -> new Condition.Prefix(leading(present(request, "prefix"), columns));
+            case "prefix" -> new Condition.Prefix(leading(present(request, "prefix"), columns, probes));
             case "is_null" -> {
                 if (!request.flag("is_null")) {
                     throw ErrorCode.INVALID.error(
@@ -56,8 +82,12 @@ final class Conditions {
             }
             default ->
                 new Condition.Range(
-                        request.value("from").map(end -> leading(end, columns)).orElse(null),
-                        request.value("to").map(end -> leading(end, columns)).orElse(null));
+                        request.value("from")
+                                .map(end -> leading(end, columns, probes))
+                                .orElse(null),
+                        request.value("to")
+                                .map(end -> leading(end, columns, probes))
+                                .orElse(null));
         };
     }
 
@@ -77,14 +107,14 @@ final class Conditions {
     }
 
     /** Values for the first few columns. */
-    private static Object[] leading(JsonNode value, List<Column> columns) {
+    private static Object[] leading(JsonNode value, List<Column> columns, Probes probes) {
         List<JsonNode> elements = value.isArray() ? value.valueStream().toList() : List.of(value);
         if (elements.isEmpty() || elements.size() > columns.size()) {
             throw wrongLength(value, columns);
         }
         Object[] values = new Object[elements.size()];
         for (int i = 0; i < values.length; i++) {
-            values[i] = probe(columns.get(i), elements.get(i));
+            values[i] = probes.of(columns.get(i), elements.get(i));
         }
         return values;
     }

@@ -86,7 +86,7 @@ record DeleteRoutes(Server server) {
         String requestId = request.text("request_id");
         String column = request.text("column");
         return DeleteWhere.of(table, requestId, column, columns -> {
-            Condition condition = Conditions.parse(request, columns, () -> InputProperties.rulesOf(table));
+            Condition condition = Conditions.ofDeletion(request, columns, () -> InputProperties.rulesOf(table));
             refuseEmptyStart(condition, IndexTerms.parse(table.schema(), List.of(column), "delete by"));
             return condition;
         });

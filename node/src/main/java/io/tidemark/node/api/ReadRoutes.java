@@ -130,7 +130,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
         ReadMemory.reserveSearch(exchange, request);
         Function<List<Column>, Condition> condition = columns -> {
             exchange.setHeader("Tidemark-Terms", termsInHeader(columns));
-            return Conditions.parse(request, columns, () -> InputProperties.rulesOf(target.justRead()));
+            return Conditions.ofLookup(request, columns, () -> InputProperties.rulesOf(target.justRead()));
         };
         String index = Paths.index(exchange);
         if (request.flag("count")) {
