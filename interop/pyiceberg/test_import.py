@@ -2,6 +2,7 @@ import datetime
 import os
 import pathlib
 
+import polars
 import pyarrow as pa
 import pyarrow.parquet as pq
 from cluster import TableTest, call, catalog, rows_of
@@ -157,6 +158,22 @@ class ImportTest(TableTest):
             rows_of(self.load(warehouse="manifests").scan())
         call("POST", self.path + "/compact", {"purge": True})
         self.assertEqual(rows_of(self.load().scan()), [{"a": 1, "b": 2}])
+
+    def test_a_column_with_no_value_is_read_as_null_whatever_its_type(self) -> None:
+        self.create(["id"], id="long", note="string")
+        kinds = [pa.float64(), pa.null(), pa.int32()]
+        for number, kind in enumerate(kinds):
+            self.put(f"b{number}.parquet", pa.table({"id": [number, number + 10], "note": pa.nulls(2, kind)}))
+        call("POST", self.path + "/commits", {"request_id": "1", "files": list(map(str, self.folder.iterdir()))})
+        self.write([{"id": -1, "note": "late"}])
+        self.write([{"id": number + 10} for number in range(len(kinds))], "deletes")
+        rows = [{"id": -1, "note": "late"}, *({"id": number, "note": None} for number in range(len(kinds)))]
+        for warehouse in "default", "files", "manifests":
+            with self.subTest(warehouse):
+                table = self.load(warehouse=warehouse)
+                self.assertCountEqual(rows_of(table.scan()), rows)
+                self.assertCountEqual(rows_of(table.scan("note is null")), rows[1:])
+                self.assertCountEqual(table.to_polars().filter(polars.col("id") < 9).collect().to_dicts(), rows)
 
     def test_a_purge_rewrites_types_that_a_client_cannot_read(self) -> None:
         kinds = [pa.timestamp("us", "Europe/Berlin"), pa.duration("us"), pa.binary(2), pa.uint8(), pa.int32()]

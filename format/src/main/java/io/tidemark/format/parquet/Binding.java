@@ -94,6 +94,11 @@ public record Binding(
                 : new Binding(byFieldId, constants, quirk, displaced, revision, names, unchecked, misfits);
     }
 
+    /** Whether its quirk is the type of a column with no value. */
+    public boolean misleadsByNulls() {
+        return blank != null || (quirk != null && quirk.endsWith(Quirks.NO_VALUES));
+    }
+
     private static boolean fits(FileField field, Column column) {
         try {
             return new Projection("", List.of(field), Map.of(), BY_NAME.inspected(null, false, false), List.of(column))

@@ -127,7 +127,7 @@ record Inspection(
                             + ". Write the file without it, or add a new column to the table first.");
         }
         return Optional.of(source.withBinding(binding.inspected(
-                Quirks.find(fields, columns, binding.byFieldId()).orElse(verdict.quirk()),
+                Quirks.find(fields, columns, binding).orElse(verdict.quirk()),
                 Quirks.displaced(fields, columns),
                 verdict.deferred())));
     }

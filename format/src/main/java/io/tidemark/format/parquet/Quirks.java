@@ -24,8 +24,9 @@ final class Quirks {
             Kind.NANOS,
             Kind.TIME_MILLIS,
             Kind.TIME_MICROS,
-            Kind.TIME_NANOS,
-            Kind.ALWAYS_NULL);
+            Kind.TIME_NANOS);
+
+    static final String NO_VALUES = "' has no values, and is stored as another type";
 
     private final boolean byFieldId;
     private final boolean hasIds;
@@ -35,8 +36,16 @@ final class Quirks {
         this.hasIds = hasIds;
     }
 
-    static Optional<String> find(List<FileField> fields, List<Column> columns, boolean byFieldId) {
-        return new Quirks(byFieldId, fields.stream().anyMatch(field -> field.id() != null)).inStruct(fields, columns);
+    static Optional<String> find(List<FileField> fields, List<Column> columns, Binding binding) {
+        List<String> blank = binding.blank();
+        return blank != null
+                ? Optional.of(ofNoValues(blank.get(0)))
+                : new Quirks(binding.byFieldId(), fields.stream().anyMatch(field -> field.id() != null))
+                        .inStruct(fields, columns);
+    }
+
+    private static String ofNoValues(String column) {
+        return "'" + column + NO_VALUES;
     }
 
     /** Iceberg's generic Java reader has no name mapping. It numbers a file's own fields from 1, and none inside them. */
@@ -75,9 +84,11 @@ final class Quirks {
                         .flatMap(Optional::stream)
                         .findFirst();
             case FLAT ->
-                MISREAD.contains(field.firstLeaf().meaning().kind()) || !promotes(field.type(), column.type())
-                        ? Optional.of("'" + column.name() + "' is stored as another type")
-                        : Optional.empty();
+                field.firstLeaf().meaning().kind() == Kind.ALWAYS_NULL
+                        ? Optional.of(ofNoValues(column.name()))
+                        : MISREAD.contains(field.firstLeaf().meaning().kind()) || !promotes(field.type(), column.type())
+                                ? Optional.of("'" + column.name() + "' is stored as another type")
+                                : Optional.empty();
         };
     }
 

@@ -109,7 +109,10 @@ record OwnScans(Planning planning, CatalogTable table) implements ScanSource {
         List<DataFile> misleading = ofSnapshot.misleading(files, request.filter());
         List<DataFile> inspected = ofSnapshot.asInspectedToday(files).toList();
         Set<Long> copied = Stream.of(
-                        misleading, toCopy(inspected.stream(), request), perhapsTakenByPosition(inspected, request))
+                        misleading,
+                        Substitutes.withMistypedNulls(files.stream()),
+                        toCopy(inspected.stream(), request),
+                        perhapsTakenByPosition(inspected, request))
                 .flatMap(List::stream)
                 .map(DataFile::id)
                 .collect(Collectors.toSet());

@@ -186,7 +186,8 @@ final class SnapshotFiles {
     }
 
     private Map<ParquetSource, String> misread(Stream<DataFile> files) {
-        Map<ParquetSource, String> quirks = quirksOf(files);
+        Map<ParquetSource, String> quirks = quirksOf(
+                files.filter(file -> !(isCopied(file) && file.source().binding().misleadsByNulls())));
         quirks.entrySet().removeIf(file -> HiddenNaN.misleadsOnlyFilters(file.getKey(), file.getValue()));
         return quirks;
     }

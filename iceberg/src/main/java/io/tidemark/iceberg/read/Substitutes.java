@@ -37,7 +37,10 @@ record Substitutes(Storage context, TableState state) {
                                 ? withValuesInPaths(dialect)
                                 : List.of(),
                         javaScans ? misreadByJava() : List.of(),
-                        dialect == Dialect.PLAIN ? List.of() : withFalseBounds())
+                        dialect == Dialect.PLAIN ? List.of() : withFalseBounds(),
+                        dialect == Dialect.PLAIN
+                                ? List.of()
+                                : withMistypedNulls(state.files().with(FileTrait.WITH_QUIRK)))
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
@@ -64,6 +67,11 @@ record Substitutes(Storage context, TableState state) {
     static List<DataFile> ifAffordable(Stream<DataFile> files) {
         List<DataFile> first = files.limit(MOST_FILES + 1).toList();
         return first.size() <= MOST_FILES && bytesOf(first) <= MOST_BYTES ? first : List.of();
+    }
+
+    /** Data frames give a column with no value any type, so one such day must not close a table to its readers. */
+    static List<DataFile> withMistypedNulls(Stream<DataFile> files) {
+        return ifAffordable(files.filter(file -> file.source().binding().misleadsByNulls()));
     }
 
     static long bytesOf(List<DataFile> files) {
