@@ -14,6 +14,9 @@
 
 The same tester delayed one put of a slot. The server went on by its repeat, the row was purged, and then the first put brought the key back. `unerased` named nothing, since that slot by itself erases nothing, and the later ones that did were gone.
 
-**Fix.** The log counts as clean only if its slots are unbroken and reach the oldest checkpoint.
+**Fix.** The log counts as clean only if its slots are unbroken and reach the oldest checkpoint. A sequencer also deletes a slot whose slow put has landed below the boundary.
+We did not make the trim wait for that put, as it does for drafts, since one lost request would then hold up cleanup in every kind of store.
 
-**Test.** `LogTest.aSlotThatLandsAfterItsTrimStillCountsAsPartOfTheLog`.
+**Cost.** One look at the boundary after a put of over 300 ms.
+
+**Test.** `LogTest.aSlotThatLandsAfterItsTrimStillCountsAsPartOfTheLog`, and `StalledPutTest.theFirstOfTwoPutsOfASlotIsDeletedIfItLandsAfterThePurge`.

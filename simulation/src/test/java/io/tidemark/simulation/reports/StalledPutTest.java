@@ -185,6 +185,21 @@ class StalledPutTest {
         });
     }
 
+    @Test
+    void theFirstOfTwoPutsOfASlotIsDeletedIfItLandsAfterThePurge() {
+        tell(story -> {
+            Hold put = story.hold(PUT_OF_A_SLOT);
+            story.write(row(2, "a"));
+            String late = put.awaitCaught(story.client.process()).subject();
+            story.client.execute(new Clean(0L, true));
+
+            put.release();
+            story.client.process().sleep(Duration.ofSeconds(1));
+
+            assertThat(story.cluster.stores(late)).isFalse();
+        });
+    }
+
     private static final class Stall {
         final Machine sequencer;
         final Machine other;

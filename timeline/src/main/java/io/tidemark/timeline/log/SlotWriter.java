@@ -270,9 +270,19 @@ final class SlotWriter {
     private boolean put(long slot, byte[] bytes, BooleanSupplier seemsLocked) {
         return persistently(() -> firstAnswer(
                 overdueFor(bytes),
-                () -> (seemsLocked.getAsBoolean() && isDecidedByCopy(slot, bytes)) || log.tryWrite(slot, bytes)
+                () -> (seemsLocked.getAsBoolean() && isDecidedByCopy(slot, bytes)) || tryWrite(slot, bytes)
                         ? Optional.of(true)
                         : log.stored(slot).map(stored -> Arrays.equals(stored, bytes))));
+    }
+
+    /** A slow try may land after its repeat has been trimmed, and would bring erased values back. */
+    private boolean tryWrite(long slot, byte[] bytes) {
+        long startNanos = scheduler.nanoTime();
+        boolean stored = log.tryWrite(slot, bytes);
+        if (stored && scheduler.since(startNanos).compareTo(OVERDUE) >= 0) {
+            scheduler.start(() -> log.forgetIfBelowBoundary(slot));
+        }
+        return stored;
     }
 
     private boolean isDecidedByCopy(long slot, byte[] bytes) {

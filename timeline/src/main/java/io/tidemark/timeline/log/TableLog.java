@@ -390,6 +390,12 @@ public final class TableLog {
         return store.putIfAbsent(slot(slot), batch);
     }
 
+    void forgetIfBelowBoundary(long slot) {
+        if (isBelowBoundary(slot)) {
+            store.delete(List.of(slot(slot)));
+        }
+    }
+
     /** A copy stands in for a slot that is late, lost or rotten. */
     Optional<byte[]> read(long slot) {
         Optional<byte[]> stored = stored(slot);
