@@ -14,11 +14,13 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.cleanup.Unerased;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.NewFollowers;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.follow.Follower;
@@ -779,6 +781,19 @@ class DeltaFollowingTest {
         commit(action("add", "a", 1), action("remove", "a"));
         commit(action("remove", "a"));
         assertThat(column("id")).containsExactly(0, 2);
+    }
+
+    @Test
+    void deletedRowsAreForTheSourceToErase() {
+        follow();
+        commit(action("add", "a", 1), action("remove", "a"));
+        assertThat(column("id")).containsExactly(0, 2);
+        server.execute("t", new Clean(0L, true));
+
+        assertThat(new Unerased(node, server.table("t")).imported())
+                .extracting(Unerased.Holder::advice)
+                .anyMatch(advice -> advice.contains("source"))
+                .noneMatch(advice -> advice.contains("tidemark compact"));
     }
 
     @Test

@@ -183,7 +183,10 @@ public record Unerased(NodeContext node, TableState state) {
                                 file.source().location(),
                                 Reason.DEAD_ROWS,
                                 file.deadRows(),
-                                "it is in use: run `tidemark compact --purge`"));
+                                state.following() == null
+                                        ? "it is in use: run `tidemark compact --purge`"
+                                        : "it is in use: have the source rewrite it and expire its old snapshots, and then "
+                                                + PURGE));
     }
 
     private Stream<Holder> released() {
