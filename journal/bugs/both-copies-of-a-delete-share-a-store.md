@@ -12,3 +12,13 @@ My first form held only folding off. A merge of new runs gives its result the id
 **Cost.** A few reads and two puts for each such object, once. Finding them takes no request.
 
 **Test.** `SeveralStoresTest.twinsThatHadToShareAStoreAreMovedApart`, for a vector, a shard of the delete log and a key set.
+
+## A repair passed over a slow store
+
+The outside script later failed once, with 2 twins beside their first, and then passed. Three more runs side by side passed too, so the cause is inferred and not seen there.
+
+**Cause.** Twins counted as crowded only while another store was well. One request of a second, or writes three times as slow as a peer's, has a store avoided for at least 3 s. A `repair` in that time found nothing to move, and reported success. The background moved them later. A scripted simulation with a slow store shows just that.
+
+**Fix.** `repair` now moves twins apart unless every other store fails, and draws names in a slow one if it must. The background and new objects still avoid a slow store. The cost is that such a repair takes longer.
+
+**Test.** `SeveralStoresTest.oneRepairMovesTwinsApartThoughTheOtherStoreIsSlow`.

@@ -13,6 +13,7 @@ import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
+import io.tidemark.store.health.StoreHealth;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.DeletesMerged;
 import io.tidemark.timeline.change.KeysMoved;
@@ -54,15 +55,19 @@ public record CrowdedTwins(Term term, Consumer<Consumer<Job>> inPlaceOfFolding) 
         boolean all = effort != Effort.BACKGROUND;
         List<String> crowded = NamedObjects.twinned(state)
                 .distinct()
-                .filter(location -> (all || !location.startsWith(state.paths().uploads())) && isCrowded(location))
+                .filter(location -> (all || !location.startsWith(state.paths().uploads())) && isCrowded(location, all))
                 .limit(all ? Long.MAX_VALUE : OBJECTS_PER_STEP)
                 .toList();
         Groups.ofSize(crowded, OBJECTS_PER_STEP).forEach(this::move);
         return !crowded.isEmpty();
     }
 
-    private boolean isCrowded(String location) {
-        return term.node().store().health().crowds(location, Twins.of(location));
+    /** The background can wait until a slow store is quick again, but whoever asked takes the reply for the end. */
+    private boolean isCrowded(String location, boolean requested) {
+        StoreHealth stores = term.node().store().health();
+        return requested
+                ? stores.crowdsWithoutNeed(location, Twins.of(location))
+                : stores.crowds(location, Twins.of(location));
     }
 
     private void move(List<String> objects) {
@@ -87,18 +92,16 @@ public record CrowdedTwins(Term term, Consumer<Consumer<Job>> inPlaceOfFolding) 
         });
     }
 
-    /** Empty if neither copy is sound, or if no other store is well any more. */
+    /** Empty if neither copy is sound, or if no name was found. */
     private Optional<String> copy(Job job, String location, ReadLiveness read) {
-        String name = job.output()
-                .names(
-                        term.node(),
-                        !read.vectors().isEmpty() ? "vectors" : read.shards().isEmpty() ? "keys" : "deaths")
-                .get();
+        String extension = !read.vectors().isEmpty() ? "vectors" : read.shards().isEmpty() ? "keys" : "deaths";
+        if (!(job.output().nameApart(term.node(), extension).orElse(null) instanceof String name)) {
+            return Optional.empty();
+        }
         ObjectStore store = term.node().store();
         return new TwinRepair(term)
                 .soundCopies(job.snapshot(), location, read).stream()
                         .findFirst()
-                        .filter(_ -> !isCrowded(name))
                         .flatMap(store::stat)
                         .map(from -> HeapGate.during(term.scheduler(), from.size(), "a copy of " + location, () -> {
                             Twins.put(store, name, store.get(from.location()));

@@ -3,7 +3,9 @@ package io.tidemark.engine.task;
 import io.tidemark.engine.Storage;
 import io.tidemark.format.part.HashPrefix;
 import io.tidemark.store.Twins;
+import io.tidemark.store.health.StoreHealth;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -19,6 +21,14 @@ public record Output(String prefix) {
                 .choose(
                         () -> anyName(node, extension),
                         name -> WITH_TWINS.contains(extension) ? List.of(name, Twins.of(name)) : List.of(name));
+    }
+
+    /** A name whose twin lies in another store, even if that is slow. Empty if no draw gave one. */
+    public Optional<String> nameApart(Storage node, String extension) {
+        return Stream.concat(Stream.of(names(node, extension).get()), Stream.generate(() -> anyName(node, extension)))
+                .limit(StoreHealth.MOST_DRAWS)
+                .filter(name -> !node.store().health().crowdsWithoutNeed(name, Twins.of(name)))
+                .findFirst();
     }
 
     /** For a job's object that commits need, that has no twin, and that cannot be made again. */

@@ -53,6 +53,7 @@ public final class FurtherStores {
     private final StoreConfig config;
     private final Map<String, URI> homes = new HashMap<>();
     private final List<Outage> outages = new ArrayList<>();
+    private final Map<URI, Duration> delays = new HashMap<>();
     private final Set<URI> forbidden = new HashSet<>();
     private final Set<URI> unclaimed = new HashSet<>();
 
@@ -83,6 +84,10 @@ public final class FurtherStores {
     public Runnable hideClaimOf(URI store) {
         unclaimed.add(store);
         return () -> unclaimed.remove(store);
+    }
+
+    public void slowDown(URI store, Duration delay) {
+        delays.put(store, delay);
     }
 
     public void bringAllBack() {
@@ -213,6 +218,9 @@ public final class FurtherStores {
         }
 
         private boolean showsObjects(@Nullable String read) {
+            if (delays.get(address) instanceof Duration delay) {
+                scheduler.sleep(delay);
+            }
             Absence kind = outages.stream()
                     .filter(outage ->
                             outage.store().equals(address) && outage.processes().test(process))

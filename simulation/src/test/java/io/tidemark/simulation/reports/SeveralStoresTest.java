@@ -369,6 +369,26 @@ class SeveralStoresTest {
     }
 
     @Test
+    void oneRepairMovesTwinsApartThoughTheOtherStoreIsSlow() {
+        tell(Story.TAGGED, 1, 0, (story, stores) -> {
+            URI other = stores.addresses().getFirst();
+            stores.takeAway(other, _ -> true, FurtherStores.Absence.REFUSES);
+            story.await("a commit", () -> Client.succeeds(() -> story.write(row(1, "a"), row(2, "b"))));
+            story.await("a key set", () -> Client.succeeds(() -> story.delete(1)));
+            Predicate<String> together = object -> stores.homeOf(object).equals(stores.homeOf(Twins.of(object)));
+            assertThat(NamedObjects.twinned(story.state())).isNotEmpty().allMatch(together);
+            stores.slowDown(other, Duration.ofMillis(1100));
+            stores.bringAllBack();
+            story.await(
+                    "a round of cleanup", () -> Client.succeeds(() -> story.client.execute(new Clean(null, false))));
+
+            story.client.execute(new Repair(List.of(), false, false));
+
+            assertThat(NamedObjects.twinned(story.state())).isNotEmpty().noneMatch(together);
+        });
+    }
+
+    @Test
     void givingUpAStoreSparesTheSoundInputsOfItsCompactions() {
         tell(Story.TAGGED, 4, 1, (story, stores) -> {
             DataFile output;

@@ -115,10 +115,20 @@ public final class ClusterHealth implements StoreHealth {
 
     @Override
     public boolean crowds(String location, String other) {
+        return shareAStoreBeside(location, other, peer -> !peer.isPassedOver());
+    }
+
+    @Override
+    public boolean crowdsWithoutNeed(String location, String other) {
+        return shareAStoreBeside(
+                location, other, peer -> !peer.isPassedOver() || !(peer.store.isRetired() || peer.store.isFailing()));
+    }
+
+    private boolean shareAStoreBeside(String location, String other, Predicate<Member> usable) {
         return hasChoice()
                 && memberOf(location, holder)
                         .filter(member -> member.store.equals(holder.apply(other))
-                                && !member.peers.stream().allMatch(Member::isPassedOver))
+                                && member.peers.stream().anyMatch(usable))
                         .isPresent();
     }
 

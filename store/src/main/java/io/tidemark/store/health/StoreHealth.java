@@ -104,6 +104,11 @@ public interface StoreHealth {
         return false;
     }
 
+    /** As {@link #crowds}, but a store that is only slow counts too. */
+    default boolean crowdsWithoutNeed(String location, String other) {
+        return false;
+    }
+
     /** Tries a store now, and returns whether it took a write and a read quickly. */
     default boolean isQuick(int store) {
         return false;
