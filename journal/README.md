@@ -191,6 +191,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [An empty reply counted as done, and a gateway's 404 as absent](bugs/an-empty-reply-counted-as-done.md)
 - [An error was read as a row](bugs/an-error-was-read-as-a-row.md)
 - [An unreadable value stopped other reads and deletions](bugs/an-unreadable-value-stopped-other-reads-and-deletions.md)
+- [A rounded condition misjudged an unreadable value](bugs/a-rounded-condition-misjudged-an-unreadable-value.md)
 - [Bytes were looked up as their Base64](bugs/bytes-were-looked-up-as-their-base64.md)
 - [Lookups failed while a shard was rebuilt](bugs/lookups-failed-while-a-shard-was-rebuilt.md)
 - [One time gave two instants](bugs/one-time-gave-two-instants.md)

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The second of a file's three rows has nanoseconds, a number beyond an int and a legacy day. They stop nothing else. */
 class UnfitValuesTest {
     private static final String FILE = "unfit-second-row.parquet";
+    private static final String IN_THE_SAME_MICROSECOND = "2001-09-09T01:46:41.000000001Z";
     private static final int TOO_MANY_BYTES_TO_CHECK = 5 << 20;
 
     @TempDir
@@ -94,6 +95,53 @@ class UnfitValuesTest {
         shell.ok(delete + around);
         shell.ok(delete + near);
         assertThat(shell.rows("scan " + table + " --columns id")).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"at", "at --layout hash", "at,g", "at --include g", "g"})
+    void aValueWithNanosecondsIsUnclearForATimeInItsMicrosecond(String index) {
+        String table = importedUnder(index);
+        String delete = "delete " + table + " --column at ";
+        assertNamesTheFile(delete + IN_THE_SAME_MICROSECOND);
+        if (index.startsWith("at")) {
+            assertNamesTheFile("lookup " + table + " i --columns id " + IN_THE_SAME_MICROSECOND);
+        }
+        shell.ok(delete + "2001-09-09T01:46:41.000001001Z");
+        assertThat(shell.rows("scan " + table + " --columns id")).containsExactly("1", "2", "3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "--to " + IN_THE_SAME_MICROSECOND,
+                "--from " + IN_THE_SAME_MICROSECOND,
+                "--from " + IN_THE_SAME_MICROSECOND + " --to 2001-09-09T01:46:41.000000999Z"
+            })
+    void soIsABoundWithNanoseconds(String range) {
+        String table = importedUnder("at");
+        assertNamesTheFile("delete " + table + " --column at " + range);
+        assertNamesTheFile("lookup " + table + " i --columns id " + range);
+        assertThat(shell.rows("scan " + table + " --columns id")).containsExactly("1", "2", "3");
+        shell.ok("delete " + table
+                + " --column at --from 2001-09-09T01:46:40.999999999Z --to 2001-09-09T01:46:41.000001Z");
+        assertThat(shell.rows("scan " + table + " --columns id")).containsExactly("1", "3");
+    }
+
+    @Test
+    void aLaterTermDoesNotPutATimeWithNanosecondsBeforeARange() {
+        assertNamesTheFile("lookup " + importedUnder("at,g") + " i --columns id --from [\"2001-09-09T01:46:41Z\",9]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--from 3 --to 1000", "--from 1000", "1000"})
+    void aDecimalBeyondItsTypeIsUnclearForANumberBeyondItToo(String condition) {
+        String table = "t" + tables++;
+        shell.ok("table create " + table + " id:long g:long at:timestamptz n:decimal(3,0) day:date --key id");
+        shell.ok("index create " + table + " n --name i");
+        shell.ok("import " + table + " lake/" + FILE);
+        assertNamesTheFile("delete " + table + " --column n " + condition);
+        assertNamesTheFile("lookup " + table + " i --columns id " + condition);
+        assertThat(shell.rows("scan " + table + " --columns id")).containsExactly("1", "2", "3");
     }
 
     private static String importedUnder(String index) {

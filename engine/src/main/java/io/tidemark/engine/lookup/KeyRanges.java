@@ -98,13 +98,15 @@ public record KeyRanges(List<KeyRange> ranges) {
         return begun > 0 && ranges.get(begun - 1).contains(bytes, start, end);
     }
 
-    /** Whether one of them has the key, and at neither of its ends. */
+    /** Whether one of them has the key of one column with all of the gap after it, and begins before the key. */
     boolean surround(byte[] bytes, int start, int end) {
         int begun = begunBy(bytes, start, end);
         byte[] key = Arrays.copyOfRange(bytes, start, end);
+        // A range that ends inside the gap has the gap's key too, but not the next one.
+        byte[] beyondGap = Arrays.copyOf(KeyEncoder.gapAfter(key), key.length + 2);
         return begun > 0
                 && !Arrays.equals(ranges.get(begun - 1).from(), key)
-                && ranges.get(begun - 1).contains(Arrays.copyOf(key, key.length + 1), 0, key.length + 1);
+                && ranges.get(begun - 1).contains(beyondGap, 0, beyondGap.length);
     }
 
     /** Whether one of them has all of the other range. */

@@ -8,6 +8,7 @@ import io.tidemark.engine.liveness.FileCheck;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.key.KeyBatchBuilder;
 import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyFilter;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.key.KeyVisitor;
@@ -41,7 +42,11 @@ public final class UnreadableValues {
     /** @param scanning runs a scan of the terms with those options */
     public static RoaringBitmap rowsThatMayMatch(
             int rowCount, IndexTerms terms, KeyRanges ranges, BiConsumer<UnaryOperator<KeyScan>, KeyVisitor> scanning) {
-        return byRoundedKeys(terms, ranges::contains, ranges::overlap, scanning)
+        KeyEncoder encoder = terms.encoder();
+        KeyFilter near = (bytes, start, end) -> ranges.contains(bytes, start, end)
+                || encoder.gapsAfter(Arrays.copyOfRange(bytes, start, end)).stream()
+                        .anyMatch(gap -> ranges.contains(gap, 0, gap.length));
+        return byRoundedKeys(terms, near, ranges::overlap, scanning)
                 .orElseGet(() -> RoaringBitmap.bitmapOfRange(0, rowCount));
     }
 

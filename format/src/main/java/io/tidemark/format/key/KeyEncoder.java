@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -14,9 +15,13 @@ import org.jspecify.annotations.Nullable;
  * Turns values into keys, and questions into ranges of keys; {@link KeyBuffer} has the bytes. Safe to share.
  *
  * <p>No comparison matches null. A question may be more precise than its column (see {@link Values#parseProbe}).
+ * It then lies in the <em>gap</em> between two values that the column can hold. One key stands for the whole gap. No row has
+ * that key, but a file's unreadable value may lie there too, so every range that reaches into a gap has it.
  */
 public final class KeyEncoder {
     private static final KeyRange NOTHING = new KeyRange(new byte[0], new byte[0]);
+    /** Above the first byte of any further column. */
+    private static final byte GAP = (byte) 0xFF;
 
     private final List<Column> columns;
 
@@ -37,10 +42,12 @@ public final class KeyEncoder {
     /** The key to look up for equality, or nothing if no row can be equal: a value is null or too precise. */
     public Optional<byte[]> equalTo(@Nullable Object[] values) {
         checkCount(values, columns.size());
-        return leading(values).map(KeyRange::from);
+        return hasNull(values)
+                ? Optional.empty()
+                : Optional.of(lowestFrom(values)).filter(Bound::exact).map(Bound::key);
     }
 
-    /** The keys whose first columns equal the values, or nothing if no row can have them. */
+    /** The keys whose first columns equal the values, or nothing if one of those is null. */
     public Optional<KeyRange> leading(@Nullable Object[] values) {
         checkCount(values, 1);
         if (hasNull(values)) {
@@ -48,8 +55,7 @@ public final class KeyEncoder {
         }
         Bound bound = lowestFrom(values);
         return Optional.of(bound.key())
-                .filter(key -> bound.exact())
-                .map(values.length == columns.size() ? KeyRange::exactly : KeyRange::startingWith);
+                .map(values.length == columns.size() || !bound.exact() ? KeyRange::exactly : KeyRange::startingWith);
     }
 
     /** Keys whose first columns equal the values, except that a last value of text or binary need only start so. */
@@ -67,7 +73,7 @@ public final class KeyEncoder {
         }
         Bound bound = lowestFrom(values);
         if (!bound.exact()) {
-            return NOTHING;
+            return KeyRange.exactly(bound.key());
         }
         byte[] key = bound.key();
         boolean empty = "".equals(values[end]) || (values[end] instanceof byte[] bytes && bytes.length == 0);
@@ -81,8 +87,10 @@ public final class KeyEncoder {
      * before all keys that start with it.
      */
     public KeyRange range(@Nullable Object @Nullable [] from, @Nullable Object @Nullable [] to) {
-        byte[] lower = from == null ? Objects.requireNonNull(isNull().to()) : rangeEnd(from);
-        byte[] upper = to == null ? null : rangeEnd(to);
+        byte[] lower = from == null
+                ? Objects.requireNonNull(isNull().to())
+                : rangeEnd(from).key();
+        byte[] upper = to == null ? null : rangeEnd(to).asUpperEnd();
         return upper != null && Arrays.compareUnsigned(lower, upper) >= 0 ? NOTHING : new KeyRange(lower, upper);
     }
 
@@ -91,6 +99,26 @@ public final class KeyEncoder {
         return columns.size() == 1
                 ? KeyRange.exactly(new byte[0])
                 : new KeyRange(new byte[] {KeyBuffer.NULL}, new byte[] {KeyBuffer.PRESENT});
+    }
+
+    /** The gaps in which a row may lie, if its unreadable values were rounded down to give this key. */
+    public List<byte[]> gapsAfter(byte[] rounded) {
+        KeyReader reader = new KeyReader(rounded, 0);
+        List<byte[]> gaps = new ArrayList<>();
+        for (int i = 0; i < columns.size(); i++) {
+            Type type = columns.get(i).type();
+            if (Floors.mayBeOne(type, reader.next(type, isLast(i)))) {
+                gaps.add(gapAfter(Arrays.copyOf(rounded, reader.position())));
+            }
+        }
+        return gaps;
+    }
+
+    /** @param start of a key, up to the end of a value of fixed width */
+    public static byte[] gapAfter(byte[] start) {
+        byte[] gap = Arrays.copyOf(start, start.length + 1);
+        gap[start.length] = GAP;
+        return gap;
     }
 
     /** Returns the columns if they can make a key. */
@@ -107,22 +135,26 @@ public final class KeyEncoder {
     }
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record Bound(byte[] key, boolean exact) {}
+    private record Bound(byte[] key, boolean exact) {
+        byte[] asUpperEnd() {
+            return exact ? key : Objects.requireNonNull(KeyRange.exactly(key).to());
+        }
+    }
 
-    private byte[] rangeEnd(@Nullable Object[] values) {
+    private Bound rangeEnd(@Nullable Object[] values) {
         checkCount(values, 1);
         if (hasNull(values)) {
             throw ErrorCode.INVALID.error("Invalid range: nothing compares with null. Leave that end out.");
         }
-        return lowestFrom(values).key();
+        return lowestFrom(values);
     }
 
     /** A key that parts the stored keys below the values from the rest. */
     private Bound lowestFrom(@Nullable Object[] values) {
         KeyBuffer key = new KeyBuffer();
         for (int i = 0; i < values.length; i++) {
-            if (!Ceilings.put(key, columns.get(i).type(), Objects.requireNonNull(values[i]), isLast(i))) {
-                return new Bound(key.toByteArray(), false);
+            if (!Floors.put(key, columns.get(i).type(), Objects.requireNonNull(values[i]), isLast(i))) {
+                return new Bound(gapAfter(key.toByteArray()), false);
             }
         }
         return new Bound(key.toByteArray(), true);

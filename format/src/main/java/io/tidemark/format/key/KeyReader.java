@@ -62,6 +62,11 @@ public final class KeyReader {
         return marked;
     }
 
+    /** After a value of fixed width, where it ends. */
+    int position() {
+        return rest.position();
+    }
+
     private int nextInt() {
         return rest.getInt() ^ Integer.MIN_VALUE;
     }
