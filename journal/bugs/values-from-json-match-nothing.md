@@ -5,3 +5,5 @@ An outside test of a new user's steps (`journey/13`) saved a lookup as `ids.json
 Each line was taken for a value, braces and all. A file that ends in `.json`, `.jsonl` or `.ndjson` is now read as JSON: rows or bare values, in lines, in an array or in a read's reply. A row that lacks the column is an error, and so are such rows under another file name.
 
 It costs one request for the index's columns. The test is `ValuesFileTest`.
+
+**An array was missed.** An outside test of the clients gave `[{"email":...}]` in a file with no ending, as a pipe from `jq` does. It passed for one value, since only text that began with `{` was suspected. A file that is valid JSON with such values is now also refused if it begins with an array of rows, or with a line that is only `[`. Other lines in brackets stay values. That includes an array of bare values on one line, which cannot be told from a text or a tuple. The test is `ValuesFileTest.aJsonArrayUnderAnotherNameIsRefused`.

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class ValuesFile {
     private static final Pattern GUARDED_CELL = Pattern.compile("^\"'+[-=+@\t]");
     private static final Pattern AROUND_A_PATH = Pattern.compile("\\w+\\(|\\)|\\[]");
+    /** An array of bare values on one line is left out, since it is a tuple or a text. */
+    private static final Pattern START_OF_JSON = Pattern.compile("\\{|\\[\\h*[{\r\n]");
+
     private static final Pattern NAME_OF_JSON = Pattern.compile("(?i).*\\.(jsonl?|ndjson)");
     private static final Pattern NAME_OF_CSV = Pattern.compile("(?i).*\\.[ct]sv");
 
@@ -74,9 +77,10 @@ final class ValuesFile {
         if (isJson) {
             return new ValuesInJson(columnNames.get()).read(text);
         }
-        if (text.stripLeading().startsWith("{") && new ValuesInJson(columnNames.get()).areIn(text)) {
-            throw ErrorCode.INVALID.error("Cannot tell whether its braces belong to its values. If it is JSON, end its"
-                    + " name in .jsonl. Otherwise give such values as arguments.");
+        if (START_OF_JSON.matcher(text.stripLeading()).lookingAt() && new ValuesInJson(columnNames.get()).areIn(text)) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot tell whether its braces or brackets belong to its values. If it is JSON, end its"
+                            + " name in .json or .jsonl. Otherwise give such values as arguments.");
         }
         List<String> lines = text.lines().filter(line -> !line.isEmpty()).toList();
         // Tidemark's own CSV, under any name, ends its header so.

@@ -56,6 +56,18 @@ class ValuesFileTest {
         assertThat(read("ids.txt", "{0a-1b}\n{'x': 1}", "id")).containsExactly("{0a-1b}", "{\"x\": 1}");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"[{'id':'a'},{'id':'b'}]\n", " [\r\n  {'id': 'a'}\r\n]", "[\n  'a',\n  'b'\n]\n"})
+    void aJsonArrayUnderAnotherNameIsRefused(String json) {
+        assertThatThrownBy(() -> read("to-erase", json, "id")).hasMessageContaining(".jsonl");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"[draft] a\n[b]", "[1,2]", "[1]\n[2]", "[{a}]", "[\n]", "[\na"})
+    void otherLinesInBracketsAreValues(String text) throws IOException {
+        assertThat(read("to-erase", text, "id")).isEqualTo(text.lines().toList());
+    }
+
     @Test
     void theOptionsOfInputApply() throws IOException {
         Path csv = Files.writeString(dir.resolve("a.txt"), "town\n\"\"\nKöln\n", StandardCharsets.UTF_16);
