@@ -489,6 +489,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Timestamps became nanoseconds beside milliseconds](bugs/timestamps-became-nanoseconds-beside-milliseconds.md)
 - [Types that only a note or a name shows](bugs/types-that-only-notes-show.md)
 - [Files that could never be read got in](bugs/unreadable-files-got-in.md)
+- [An import took a file before its rename](bugs/an-import-took-a-file-before-its-rename.md)
 - [`--values-from` took the quotes of CSV for part of the values](bugs/values-from-took-csv-as-it-stood.md)
 - [Write dropped the values in a path](bugs/write-dropped-the-values-in-a-path.md)
 - [`write` refused a scan's JSON](bugs/write-refused-a-scans-json.md)

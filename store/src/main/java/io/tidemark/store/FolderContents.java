@@ -28,6 +28,10 @@ record FolderContents(ObjectStore store, ImportPolicy policy, String folder) {
             "([._]tmp|\\.staging)[._-][\\p{XDigit}_-]*\\d[\\p{XDigit}_-]*",
             "\\.Trash.*|\\.snapshots?|\\.git|\\.ipynb_checkpoints"));
 
+    /** A file that is being copied can be whole already. Once it is renamed, it would be missing and be taken again. */
+    private static final Pattern AWAITS_ITS_NAME =
+            Pattern.compile(".*\\.(_COPYING_|crdownload|filepart|parquet(\\..*)?\\.(te?mp|part|partial|inprogress))");
+
     private static final Pattern PARTITION = Pattern.compile("/([^/=]+)=[^/]*(?=/)");
     private static final byte[] PARQUET_MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
 
@@ -149,12 +153,23 @@ record FolderContents(ObjectStore store, ImportPolicy policy, String folder) {
     private boolean holdsRows(ObjectInfo file, Set<String> putAside) {
         List<String> names = List.of(file.location().substring(folder.length()).split("/"));
         List<String> plain = names.stream().filter(name -> !name.contains("=")).toList();
-        if (file.location().endsWith("_$folder$")
+        String fileName = names.get(names.size() - 1);
+        if (fileName.endsWith("_$folder$")
+                || AWAITS_ITS_NAME.matcher(fileName).matches()
                 || plain.stream().anyMatch(name -> HOUSEKEEPING.matcher(name).matches())) {
             return false;
         }
+        if (fileName.endsWith(".tmp")) {
+            // Some writers mark unfinished files so, and others keep that name for good.
+            if (isParquet(file)) {
+                throw refuse(file.location()
+                        + " is Parquet, but ends in .tmp, so its writer may yet rename it."
+                        + " Wait for that, move it out of the folder, or name the files one by one.");
+            }
+            return false;
+        }
         if (plain.stream().noneMatch(FolderContents::hidden)
-                && !hidden(names.get(names.size() - 1))
+                && !hidden(fileName)
                 && putAside.stream().noneMatch(file.location()::startsWith)) {
             return true;
         }

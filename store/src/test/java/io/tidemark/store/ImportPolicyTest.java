@@ -167,6 +167,30 @@ class ImportPolicyTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "b.parquet._COPYING_",
+                "000001_0._COPYING_",
+                "day=1.parquet.crdownload",
+                "b.parquet.tmp",
+                "b.parquet.4f0c11aa.partial",
+                "b.parquet.part"
+            })
+    void leavesAFileUntilItHasItsFinalName(String name) throws IOException {
+        List<String> files = List.of(parquet("lake/t/000000_0"), parquet("lake/t/a.parquet.tmp/a.tmp.parquet"));
+        String unfinished = parquet("lake/t/" + name);
+        assertThat(policy.expand(store, lake + "/t")).isEqualTo(files);
+        assertThat(policy.expand(store, unfinished)).containsExactly(unfinished);
+    }
+
+    @Test
+    void namesAFileThatMayBeUnfinished() throws IOException {
+        parquet("lake/t/a");
+        parquet("lake/t/events.17.tmp");
+        assertFails(ErrorCode.INVALID, "events.17.tmp", () -> policy.expand(store, lake + "/t"));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {".day=1.bak", "_day=1", ".old=1"})
     void namesAHiddenCopyOfAPartition(String name) throws IOException {
         parquet("lake/t/day=1/a");
