@@ -10,8 +10,26 @@ Outside tests of our own caveats left these cases after [the fixes of the panel]
 | A panel's record is lost with its witness. A running server that never saw it can reach none of its members, and takes over. | There was no such panel, and those nodes are dead. | The first must wait 1.5 s after its fence. That would leave the second 0.25 s of its 3 s for all its requests. |
 | A server is cut off from the store and from a new server, which drops a table. A read names an instant that the first server knows. | The store is away, and there is no other server. | The first should give `not_found`. The second is promised its rows. |
 
-In the first two, all that the node can read without a request is the same: its memory, its clocks and its peers'. So a fix exists only at the price of a request for every read, which would end `max_lag_ms` and the panel. The fourth has a fix at the price of the time of a failover with no panel. We have tried neither.
+In the first two, all that the node can read without a request is the same: its memory, its clocks and its peers'. So a fix exists only at the price of a request for every read, which would end `max_lag_ms` and the panel. The fourth has a fix at the price of the time of a failover with no panel. Both were [tried, and taken back](#what-was-tried).
 
 So the first, second and last are conflicts between promises, whatever a request costs. The node's inputs are equal in a case and its twin, so it acts alike in both. If it answers, it is wrong in the case. If it asks first, it breaks the twin's promise: `max_lag_ms` and known instants are answered while the source or the store is away, and a healthy cluster's cached lookup makes no request. The second could be ended by giving up that budget, and the fourth has no such proof.
 
 In the last, the rows are the true ones of that instant, since no later table of the name has it.
+
+## What was tried
+
+**The suspended panel.** With the panel vouching for no fresh read, `caveats/71` gave no stale answer in 50 reads. That takes four lines out of `LogEnd.isVouchedFor`. But every fresh read on S3 then takes two round trips to the store, and all six cases of `PanelTest` that count a lookup's requests failed. So a fix exists, and it ends the promise that such a read asks the panel and not the store. The table shows that none keeps both.
+
+**The lost record.** After each fence, a server told every other server, and waited 1.5 s unless all had answered. A failover always has one that does not. Six scripted cases of a failover's time then failed, in `StalledPutTest` and `CutOffSequencerTest`. The stale read itself has not been reproduced, so we did not see that this ends it.
+
+One design might keep both, and was not built. A panel would vouch only once its record had stood for some seconds, and a server would look for a new record more often than that. No panel could then begin to vouch and be lost between two looks. But every server would poll the store, also while idle, and each change of the panel would send reads to the store for those seconds.
+
+**The dropped table** was not tried, since each of the three ways out breaks a promise.
+
+| Way out | The promise that it breaks |
+| --- | --- |
+| The old server refuses once it has not seen the store for a while. | Reads of known instants go on while the store is away. |
+| The drop waits until the old server has heard of it. | A node may never come back. |
+| The drop waits for the old server's lease. | A lease must end, so this is the first way again. |
+
+Nothing else can reach a server that is cut off from both the store and its peers.
