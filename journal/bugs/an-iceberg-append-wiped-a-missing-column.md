@@ -19,7 +19,9 @@ The extension now notes those plans too, and a column as soon as one clause fill
 
 **The cost.** The sequencer reads a noted column if it is nested or the footer shows a value in it. A file does not show which clause made a row, so a null that another clause of that statement names is refused too where it replaces a value. Naming it in every clause avoids that. None of this was timed.
 
-**The test** is `SparkExtensionTest.aColumnThatOneClauseOfAMergeLeavesOutIsNotWiped`.
+An outside test then found that Spark also fills a struct's missing fields, under `spark.sql.mergeNestedTypeCoercion.enabled`. The extension now follows Spark's expressions into structs, lists and maps, and the catalog takes the ids of fields at any depth.
+
+**The tests** are `SparkExtensionTest.aColumnThatOneClauseOfAMergeLeavesOutIsNotWiped` and `aNestedFieldThatAMergeFillsIsNotWiped`.
 
 ## Trino and Flink
 

@@ -293,6 +293,32 @@ class SparkExtensionTest {
         assertThat(sorted(cluster.scan(name))).containsExactly("[1, new]", "[2, null]");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"in_struct | %s", "in_list | array(%s)", "in_map | map(1, %s)"})
+    void aNestedFieldThatAMergeFillsIsNotWiped(String name, String around) {
+        String table = "tidemark.default." + name;
+        extended.sql(
+                "CREATE TABLE manifests.default." + name + " TBLPROPERTIES ('tidemark.key' = 'id') AS SELECT 1L id, "
+                        + around.formatted("named_struct('town', 'London', 'postcode', 'N1')") + " home");
+        String merge = "MERGE WITH SCHEMA EVOLUTION INTO " + table + " t USING (SELECT %dL id, " + around
+                + " home) s ON t.id = -s.id WHEN NOT MATCHED THEN INSERT *";
+        String town = "named_struct('town', 'Leeds')";
+        extended.sql("SET spark.sql.mergeNestedTypeCoercion.enabled = true");
+        try {
+            assertThatThrownBy(() -> extended.sql(merge.formatted(1, town)))
+                    .hasMessageMatching("(?s).*lacks the columns \\[home.*postcode].*");
+            extended.sql(merge.formatted(2, town));
+            assertThat(cluster.scan(name)).hasSize(2).asString().contains("N1");
+
+            extended.sql(merge.formatted(1, "named_struct('town', 'Leeds', 'postcode', CAST(NULL AS STRING))"));
+            assertThat(cluster.scan(name)).hasSize(2).asString().doesNotContain("N1");
+        } finally {
+            extended.sql("RESET spark.sql.mergeNestedTypeCoercion.enabled");
+        }
+    }
+
     private static String keyedTable(String name) {
         extended.sql("CREATE TABLE manifests.default." + name
                 + " TBLPROPERTIES ('tidemark.key' = 'id') AS SELECT 1L id, 'old' status");

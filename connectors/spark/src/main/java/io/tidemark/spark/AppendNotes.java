@@ -12,11 +12,17 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.common.DynFields;
 import org.apache.iceberg.spark.source.SparkTable;
+import org.apache.iceberg.types.Types.NestedField;
 import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.ArrayTransform;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.AttributeReference;
+import org.apache.spark.sql.catalyst.expressions.CreateNamedStruct;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.If;
+import org.apache.spark.sql.catalyst.expressions.LambdaFunction;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.expressions.MapFromArrays;
 import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.MergeRows;
@@ -177,18 +183,23 @@ final class AppendNotes {
     private static Map<String, String> noteOfFillers(LogicalPlan rows, DataSourceV2Relation target, Table table) {
         List<AttributeReference> columns = Scala.list(target.output());
         String leftOut = IntStream.range(0, columns.size())
-                .filter(column -> hasFillers(rows, column, columns.get(column).name()))
-                .mapToObj(column ->
-                        table.schema().asStruct().field(columns.get(column).name()))
+                .boxed()
+                .flatMap(column -> valuesOf(rows, column, columns.get(column).name())
+                        .flatMap(value -> filledIn(
+                                value,
+                                table.schema()
+                                        .asStruct()
+                                        .field(columns.get(column).name()))))
                 .map(field -> Integer.toString(field.fieldId()))
+                .distinct()
                 .collect(Collectors.joining(","));
         return leftOut.isEmpty() ? Map.of() : Map.of(LEFT_OUT, leftOut);
     }
 
-    /** Files do not show which clause made a row, so one clause with a filler puts all nulls of that column in doubt. */
-    private static boolean hasFillers(LogicalPlan rows, int column, String name) {
+    /** Files do not show which clause made a row, so one clause with a filler puts all nulls of that field in doubt. */
+    private static Stream<Expression> valuesOf(LogicalPlan rows, int column, String name) {
         if (rows instanceof WithCTE with) {
-            return hasFillers(with.plan(), column, name);
+            return valuesOf(with.plan(), column, name);
         }
         if (rows instanceof MergeRows merge) {
             // Its rows may begin with their operation.
@@ -198,18 +209,54 @@ final class AppendNotes {
                     .indexOf(name);
             return Scala.list(merge.notMatchedInstructions()).stream()
                     .flatMap(clause -> Scala.list(clause.outputs()).stream())
-                    .anyMatch(values -> isFiller(values.apply(place)));
+                    .map(values -> values.apply(place));
         }
         return rows instanceof Project project
-                && isFiller((Expression) project.projectList().apply(column));
+                ? Stream.of((Expression) project.projectList().apply(column))
+                : Stream.empty();
+    }
+
+    /** Follows the expressions by which Spark gives a nested value the fields of the table's. */
+    private static Stream<NestedField> filledIn(Expression value, NestedField field) {
+        if (value instanceof Alias alias) {
+            return filledIn(alias.child(), field);
+        }
+        if (isFiller(value)) {
+            return Stream.of(field);
+        }
+        if (!field.type().isNestedType()) {
+            return Stream.empty();
+        }
+        if (value instanceof If unlessNull) {
+            return filledIn(unlessNull.falseValue(), field);
+        }
+        List<Expression> values = partsOf(value);
+        List<NestedField> fields = field.type().asNestedType().fields();
+        return IntStream.range(0, Math.min(values.size(), fields.size()))
+                .boxed()
+                .flatMap(i -> filledIn(values.get(i), fields.get(i)));
+    }
+
+    private static List<Expression> partsOf(Expression nested) {
+        if (nested instanceof CreateNamedStruct struct) {
+            return Scala.list(struct.valExprs());
+        }
+        if (nested instanceof MapFromArrays map) {
+            return List.of(elementOf(map.left()), elementOf(map.right()));
+        }
+        return nested instanceof ArrayTransform ? List.of(elementOf(nested)) : List.of();
+    }
+
+    private static Expression elementOf(Expression array) {
+        return array instanceof ArrayTransform each && each.function() instanceof LambdaFunction lambda
+                ? lambda.function()
+                : array;
     }
 
     /** A null in SQL has no type until it is cast, and one from a program knows the line that made it. */
     private static boolean isFiller(Expression value) {
-        return value instanceof Alias alias
-                ? isFiller(alias.child())
-                : value instanceof Literal literal
-                        && literal.value() == null
-                        && literal.origin().stackTrace().isEmpty();
+        return value instanceof Literal literal
+                && literal.value() == null
+                && literal.origin().stackTrace().isEmpty();
     }
 }

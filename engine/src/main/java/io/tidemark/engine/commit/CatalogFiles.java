@@ -7,7 +7,6 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.OfferedPart;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.UploadName;
-import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param deleted rows that an imported table had deleted already
  * @param partsAfter how many of the commit's last parts go after the files. None of them is empty.
  * @param keysUnwrittenSince if set, the commit is refused when one after this instant may have written one of its keys
- * @param leftOut the ids of columns whose nulls in these files are fillers
+ * @param leftOut the ids of fields whose nulls in these files are fillers
  */
 public record CatalogFiles(
         String tableId,
@@ -62,23 +61,19 @@ public record CatalogFiles(
     }
 
     /** The same files if the table's sequencer may be too old to judge that. */
-    public CatalogFiles leavingOut(TableHeader table, List<Column> columns) {
-        return columns.isEmpty() || table.level() < ReplacedValues.LEVEL_OF_THE_GUARD
+    public CatalogFiles leavingOut(TableHeader table, List<Integer> fields) {
+        return fields.isEmpty() || table.level() < ReplacedValues.LEVEL_OF_THE_GUARD
                 ? this
-                : new CatalogFiles(
-                        tableId,
-                        sources,
-                        deleted,
-                        terms,
-                        partsAfter,
-                        keysUnwrittenSince,
-                        columns.stream().map(Column::id).toList());
+                : new CatalogFiles(tableId, sources, deleted, terms, partsAfter, keysUnwrittenSince, fields);
     }
 
-    List<Column> leftOutOf(Schema schema) {
+    List<Integer> leftOutOf(Schema schema) {
         return leftOut == null
                 ? List.of()
-                : leftOut.stream().map(schema::column).toList();
+                : schema.columns().stream()
+                        .flatMap(OpenFields::idsIn)
+                        .filter(leftOut::contains)
+                        .toList();
     }
 
     /** @param vectors by place in {@code sources}, all in objects of the upload */

@@ -13,18 +13,19 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Nulls that an engine wrote where its statement named no value.
  *
- * @param columns those in which any null may be one. Other clauses of the statement may have given them values.
+ * @param fields the ids of those, at any depth, in which any null may be one. Other clauses of the statement may have given them values.
  */
-record Fillers(Storage node, TableHeader table, List<Column> columns) {
+record Fillers(Storage node, TableHeader table, List<Integer> fields) {
     private static final int PARALLEL_FILES = 8;
 
     /** Adds them to what the parts' rows leave out. */
     void noteIn(List<OfferedPart> parts) {
-        if (!columns.isEmpty() && InputProperties.guardsValues(table, Omissions.Said.NOTHING)) {
+        if (!fields.isEmpty() && InputProperties.guardsValues(table, Omissions.Said.NOTHING)) {
             try {
                 node.scheduler().map(parts, PARALLEL_FILES, offer -> {
                     if (offer.part().data() instanceof ParquetSource file) {
@@ -41,7 +42,8 @@ record Fillers(Storage node, TableHeader table, List<Column> columns) {
     private void note(ParquetSource file, Omissions omissions) {
         node.scheduler().betweenSteps();
         // No footer tells an empty list or map from a null one.
-        Map<Boolean, List<Column>> mayHaveValues = columns.stream()
+        Map<Boolean, List<Column>> mayHaveValues = table.schema().columns().stream()
+                .filter(column -> OpenFields.idsIn(column).anyMatch(fields::contains))
                 .collect(Collectors.partitioningBy(column -> column.type().nested()
                         || !node.parquet().filledFields(file, List.of(column)).isEmpty()));
         omissions.addToAllRows(mayHaveValues.getOrDefault(false, List.of()));
@@ -49,8 +51,11 @@ record Fillers(Storage node, TableHeader table, List<Column> columns) {
         if (!read.isEmpty()) {
             BitSet nulls = new BitSet();
             node.parquet().open(file).rows(read).forEachRemaining(row -> {
+                nulls.clear();
                 for (int i = 0; i < row.length; i++) {
-                    nulls.set(read.get(i).id(), row[i] == null);
+                    (row[i] == null ? Stream.of(read.get(i).id()) : LostValues.lackedBy(read.get(i), List.of(row[i])))
+                            .filter(fields::contains)
+                            .forEach(nulls::set);
                 }
                 omissions.addRow(nulls);
             });

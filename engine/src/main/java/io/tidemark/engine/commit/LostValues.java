@@ -168,7 +168,8 @@ record LostValues(Set<Integer> open) {
         values.addAll(others);
     }
 
-    private static Stream<Integer> lackedBy(Column field, List<Object> values) {
+    /** The fields of structs inside these values that are null in any of them. */
+    static Stream<Integer> lackedBy(Column field, List<Object> values) {
         return Types.children(field.type()).stream().flatMap(child -> {
             List<Object> inner = inside(field, child, values);
             boolean lacked = field.type() instanceof Type.Struct && inner.size() < values.size();

@@ -74,8 +74,8 @@ public record ReplacedValues(TableState table, TableReader reader) {
         requireNoneLostByAddedFiles(files, List.of());
     }
 
-    /** @param leftOut columns whose nulls in these files are fillers */
-    public void requireNoneLostByAddedFiles(List<ParquetSource> files, List<Column> leftOut) {
+    /** @param leftOut the ids of fields whose nulls in these files are fillers */
+    public void requireNoneLostByAddedFiles(List<ParquetSource> files, List<Integer> leftOut) {
         if (table.header().level() < LEVEL_OF_THE_GUARD
                 && table.schema().keyed()
                 && table.files().live().rows() > 0) {

@@ -14,7 +14,6 @@ import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.schema.Schema;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.store.ImportPolicy;
@@ -270,8 +269,9 @@ final class Append {
                 .mapToObj(i -> sources.get(i).location());
         // The commit uses them up, so that cleanup deletes them.
         List<String> usedUp = Stream.concat(copied, files.deletesInStore()).toList();
-        List<Column> leftOut = Stream.concat(
-                        leftOutOf(table.schema()).stream(), copies.filledIn(sources, kept).stream())
+        List<Integer> leftOut = Stream.concat(
+                        leftOut().stream(),
+                        copies.filledIn(sources, kept).stream().map(Column::id))
                 .distinct()
                 .toList();
         return new Prepared(
@@ -285,11 +285,11 @@ final class Append {
                                 .leavingOut(header, leftOut)));
     }
 
-    /** The columns that its files have only because the engine filled them with nulls. */
-    List<Column> leftOutOf(Schema schema) {
-        List<Long> ids = AppendSummary.notedOmissions(snapshots).toList();
-        return schema.columns().stream()
-                .filter(column -> ids.contains((long) column.id()))
+    /** The ids of the fields that the engine filled with nulls. */
+    List<Integer> leftOut() {
+        return AppendSummary.notedOmissions(snapshots)
+                .filter(id -> id <= Integer.MAX_VALUE)
+                .map(Long::intValue)
                 .toList();
     }
 

@@ -34,7 +34,7 @@ record AppendSummary(Map<String, String> notes, boolean rebasesItself, boolean b
         return numbers(snapshots, "tidemark.read-at");
     }
 
-    /** The ids of the columns that Spark filled with nulls, likewise. */
+    /** The ids of the fields that Spark filled with nulls, likewise. */
     static Stream<Long> notedOmissions(List<org.apache.iceberg.Snapshot> snapshots) {
         return numbers(snapshots, "tidemark.left-out");
     }

@@ -42,7 +42,7 @@ record OwnCopies(Storage context, TableHeader table, boolean deletesAfter503) {
         return context.scheduler().map(files, PARALLEL_COPIES, file -> atRisk(file) ? copyOf(file) : file);
     }
 
-    /** The columns that all of a keyed table's new files lack, if a copy that was written anew has nulls in their place. */
+    /** The fields that all of a keyed table's new files lack, if a copy that was written anew has nulls in their place. */
     List<Column> filledIn(List<ParquetSource> files, List<ParquetSource> copies) {
         if (!table.schema().keyed()
                 || IntStream.range(0, files.size())
@@ -50,11 +50,15 @@ record OwnCopies(Storage context, TableHeader table, boolean deletesAfter503) {
                                 files.get(i).footerChecksum() == copies.get(i).footerChecksum())) {
             return List.of();
         }
-        List<Column> lacked = new ArrayList<>(table.schema().columns());
-        for (int i = 0; i < files.size() && !lacked.isEmpty(); i++) {
-            lacked.retainAll(context.parquet().open(files.get(i)).lacking(lacked));
+        List<Column> lacked = new ArrayList<>(lackedBy(files.getFirst()));
+        for (int i = 1; i < files.size() && !lacked.isEmpty(); i++) {
+            lacked.retainAll(lackedBy(files.get(i)));
         }
         return lacked;
+    }
+
+    private List<Column> lackedBy(ParquetSource file) {
+        return context.parquet().open(file).lacking(table.schema().columns());
     }
 
     /** Other files from outside the store were there before the commit, so its failure does not delete them. */
