@@ -26,6 +26,6 @@ Five places needed to know it: the page reader, the key reader, the key writer, 
 
 ## Left
 
-JSON cannot name such a value, and the Java client reads JSON. A prefix finds the row, and a Parquet file of keys deletes it. An escape such as `%FC` in a folder's name is still refused, since writers disagree on what it means.
+JSON could not name such a value, and the Java client reads JSON. [Both can now](../bugs/flinks-join-failed-on-nested-and-raw-keys.md). A prefix finds the row, and a Parquet file of keys deletes it. An escape such as `%FC` in a folder's name is still refused, since writers disagree on what it means.
 
 **Tests.** `RawTextTest` replaced the cases of `UnreadableValuesTest` and `InspectTest` that demanded the refusal. `ExporterTest` and the test of large pages now use a number that does not fit and a null as their bad values.
