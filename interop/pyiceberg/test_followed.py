@@ -99,6 +99,18 @@ class FollowedTest(TableTest):
                     self.assertEqual(self.ids("code > 6"), [2, 3])
                     self.assertEqual(self.load().to_polars().filter(polars.col("code") > 50).collect().rows(), [(2, 100)])
 
+    def test_a_plan_does_not_open_a_file_whose_writer_is_known(self) -> None:
+        path = pathlib.Path(os.environ["LAKE"], self.name, "a.parquet")
+        path.parent.mkdir(parents=True)
+        rows = pa.table({"id": [0], "code": [1]})
+        pq.write_table(rows, path)
+        self.source(rows.schema).add_files([path.as_uri()])
+        self.follow()
+        # A plan that opened it would now find false bounds, and fail to copy its rows.
+        codes = pandas.DataFrame({"id": [1, 2, 3], "code": pandas.Categorical([5, 100, 7], categories=[5, 100, 7])})
+        codes.to_parquet(path, engine="fastparquet", index=False, stats=True)
+        self.assertEqual(self.ids("code = 100"), [])
+
     def test_false_bounds_are_found_among_thousands_of_another_writers_files(self) -> None:
         folder = pathlib.Path(os.environ["LAKE"], self.name)
         folder.mkdir(parents=True)

@@ -21,3 +21,7 @@ Marking them at take-in would have been free. It lost because tables that are fo
 Above 4,096 files, each manifest's first file speaks for the others, so one such file among another writer's goes unnoticed there. So does any for a client that reads a source's manifests. The test is `test_false_bounds_hide_no_row`.
 
 **No file speaks for another any more** (`caveats/72`). A server reads every footer of the manifests that a plan with a literal needs, if the source has a name mapping. That costs two small reads for each file, once for each server and manifest. We reckoned on minutes for millions of files, and were wrong. In an outside test with 40,001 files in one manifest, on a mock of S3 at 30 ms, the first plan gave no reply in 120 s, where 461ac376 took 4.9 s (`iceberg/82`). The test is `test_false_bounds_are_found_among_thousands_of_another_writers_files`.
+
+**Take-in now marks the writer** (`iceberg/82`). It reads each footer anyway. A file with no field ids whose writer is not fastparquet gets the revision 2 in its binding, which `TrueBounds` explains. Earlier releases read that as they read 1, so it needs no feature level. A file with field ids needs no mark.
+A plan asks the table's state first, and does not wait for the follower. It opens only fastparquet's files, those that an earlier release took in, and those that the table does not have. The first two kinds take one request each, up to 256 at a time.
+**Still so.** Nothing marks an earlier release's files later, so each server reads those footers once. The test is `test_a_plan_does_not_open_a_file_whose_writer_is_known`, which failed before.

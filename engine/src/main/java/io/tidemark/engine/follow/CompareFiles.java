@@ -13,6 +13,7 @@ import io.tidemark.format.key.HashFilter;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.TrueBounds;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.vector.DeletionVector;
@@ -224,7 +225,7 @@ public record CompareFiles(
         return logged != null
                 && idsAndTypes(logged.key()).equals(idsAndTypes(columns))
                 && isSameFile(known.source(), found)
-                && known.source().binding().equals(found.binding());
+                && TrueBounds.unmarked(known.source().binding()).equals(TrueBounds.unmarked(found.binding()));
     }
 
     private static List<?> idsAndTypes(List<Column> columns) {

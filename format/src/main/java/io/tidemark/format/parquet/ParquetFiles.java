@@ -157,7 +157,12 @@ public final class ParquetFiles {
 
     /** For a file of a table that others own, which has no commit to refuse. An odd value fails only its own reads. */
     public ParquetSource inspectFooter(String location, Schema schema, Function<List<FileField>, Binding> bind) {
-        return inspectFooter(location, file -> file.bindUnseen(schema, bind.apply(file.fields())));
+        return inspectFooter(location, file -> {
+            ParquetSource source = file.bindUnseen(schema, bind.apply(file.fields()));
+            return ValueCheck.isByFastparquet(file.metadata())
+                    ? source
+                    : source.withBinding(TrueBounds.marked(source.binding()));
+        });
     }
 
     /** The same where Spark reads the file itself. It shifts its own legacy days back, so no index may hold them as stored. */

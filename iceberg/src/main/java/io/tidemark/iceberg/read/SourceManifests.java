@@ -1,15 +1,19 @@
 package io.tidemark.iceberg.read;
 
 import io.tidemark.core.CacheKey;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.TrueBounds;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.follow.DeleteScopes;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.iceberg.read.FollowedScans.Planned;
 import io.tidemark.store.ObjectInfo;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,8 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.ContentFile;
@@ -49,6 +55,7 @@ import org.jspecify.annotations.Nullable;
  */
 record SourceManifests(Storage context, TableState follower, TableMetadata metadata, StoreFileIO io, TableScan scan) {
     private static final int PARALLEL_READS = 16;
+    private static final int PARALLEL_FOOTERS = 256;
     private static final int BYTES_PER_FILE = 800;
     private static final int BYTES_PER_COLUMN = 300;
     private static final int SHARE_OF_CACHE = 4;
@@ -92,31 +99,86 @@ record SourceManifests(Storage context, TableState follower, TableMetadata metad
                 .map(file -> new Planned(withSize(file.copyWithoutStats()), List.of(), false));
     }
 
-    /** The files whose writer is known to give false bounds, whatever theirs say. Only its footer names a file's writer. */
+    /**
+     * The files whose writer is known to give false bounds, whatever theirs say. Only its footer names a file's writer, so this
+     * relies on what the table has noted when it took the file in.
+     *
+     * @param careless reads the footer of a file that the table does not know
+     */
     Stream<DataFile> ofCarelessWriters(Predicate<DataFile> careless) {
+        List<ManifestFile> manifests = relevant(scan.snapshot().dataManifests(io));
+        int atOnce = context.store().distance().near()
+                ? PARALLEL_READS
+                : PARALLEL_FOOTERS / Math.clamp(manifests.size(), 1, PARALLEL_READS);
         return eachOf(
-                scan.snapshot().dataManifests(io),
+                manifests,
                 manifest -> context.cache()
                         .get(
                                 new WriterKey(
                                         follower.paths(), comparedAt(), manifest.path(), metadata.currentSchemaId()),
-                                () -> passing(manifest, careless),
+                                () -> carelessIn(manifest, careless, atOnce),
                                 files -> (long) BYTES_PER_FILE * files.size()));
     }
 
-    private List<DataFile> passing(ManifestFile manifest, Predicate<DataFile> test) {
+    private List<DataFile> carelessIn(ManifestFile manifest, Predicate<DataFile> careless, int atOnce) {
         try (ManifestReader<DataFile> entries = dataIn(manifest)) {
             List<DataFile> files = StreamSupport.stream(entries.spliterator(), false)
                     .map(DataFile::copyWithoutStats)
                     .toList();
+            Function<DataFile, Optional<ParquetSource>> followed = asFollowed(files);
+            List<DataFile> unknown = files.stream()
+                    .filter(file -> followed.apply(file)
+                            .filter(known -> TrueBounds.areKnown(known.binding()))
+                            .isEmpty())
+                    .toList();
             return context
                     .scheduler()
-                    .map(files, PARALLEL_READS, file -> Optional.of(file).filter(test))
+                    .map(
+                            unknown,
+                            atOnce,
+                            file -> Optional.of(file)
+                                    .filter(_ -> followed.apply(file)
+                                            .flatMap(this::isCareless)
+                                            .orElseGet(() -> careless.test(file))))
                     .stream()
                     .flatMap(Optional::stream)
                     .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A source may use a path again, so one that the table has had with two contents counts as unknown. */
+    private Function<DataFile, Optional<ParquetSource>> asFollowed(List<DataFile> files) {
+        Set<String> locations = files.stream().map(this::locationOf).collect(Collectors.toSet());
+        Map<String, List<ParquetSource>> lives = follower.retainedFiles(FileQuery.locatedAt(locations))
+                .map(file -> file.source())
+                .collect(Collectors.groupingBy(ParquetSource::location));
+        return file -> Optional.ofNullable(lives.get(locationOf(file)))
+                .filter(all -> all.stream()
+                        .allMatch(life -> life.size() == file.fileSizeInBytes()
+                                && life.footerChecksum() == all.getFirst().footerChecksum()))
+                .map(List::getLast);
+    }
+
+    /** A path that may not be read fails only the plans that need its file. */
+    private String locationOf(DataFile file) {
+        try {
+            return io.locate(file.location());
+        } catch (TidemarkException forbidden) {
+            return file.location();
+        }
+    }
+
+    /** It takes one request, since the table knows where the footer is. Empty if the file is no longer as it was. */
+    private Optional<Boolean> isCareless(ParquetSource followed) {
+        try {
+            return Optional.of(context.parquet().mayHaveFalseBounds(followed));
+        } catch (TidemarkException e) {
+            if (e.code() == ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+            return Optional.empty();
         }
     }
 
