@@ -46,7 +46,7 @@ public record Repair(
                 new GiveUp(leader.term(), trust).of(giveUp);
             }
             boolean stuck = !trust && leader.term().state().following() != null && !catchesUp(leader);
-            List<DamagedObjectException> left = new LivenessRepair(leader.term()).mend();
+            List<DamagedObjectException> left = new LivenessRepair(leader.term()).mend(leader.follower()::retake);
             leader.jobs().separateTwins(Effort.REQUESTED);
             repair.accept(
                     trust,

@@ -417,6 +417,7 @@ public final class Follower {
     /** Takes in afresh the files whose dead rows are no longer known. All earlier snapshots expire. */
     public void retake(Set<Long> fileIds) {
         withLostDeletes.set(fileIds);
+        retryAtOnce.set(true);
         term.scheduler().await(runs.next());
     }
 

@@ -1,8 +1,6 @@
 package io.tidemark.engine.repair;
 
-import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.MissingObjectException;
 import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.job.Term;
@@ -116,22 +114,10 @@ public final class AbsentStores {
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();
-        new TwinRepair(term).mend(term.state(), Set.copyOf(harmed));
-        if (harmed.isEmpty() || term.state().following() == null) {
-            return;
-        }
-        List<String> missing = harmed.stream().filter(this::isLost).toList();
-        // Cleanup may have taken an object rightly meanwhile.
-        TableState state = term.confirmedState();
-        List<DamagedObjectException> lost = missing.stream()
-                .filter(Set.copyOf(twinned(state))::contains)
-                .<DamagedObjectException>map(MissingObjectException::new)
-                .toList();
-        if (!lost.isEmpty()) {
-            LostDeletes deletes =
-                    new LostDeletes(term, LossInquiry.proofIn(lost, List.of()).orElseThrow());
-            retake.accept(deletes.harmedFiles(state));
-            deletes.dropShards();
+        // The copy that the retired store did not have may be gone as well.
+        Set<String> lost = new TwinRepair(term).mend(term.state(), Set.copyOf(harmed));
+        if (!lost.isEmpty() && term.state().following() != null) {
+            new LivenessRepair(term).remake(lost::contains, retake);
         }
     }
 

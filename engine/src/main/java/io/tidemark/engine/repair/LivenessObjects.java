@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The objects that say which of a table's rows are dead: the tail's key sets, the delete log's shards, and vectors. */
@@ -32,12 +33,14 @@ record LivenessObjects(TableState state) {
                 state.retainedFiles(vectorsOf).flatMap(file -> Stream.ofNullable(file.vector())));
     }
 
-    /** Reads them all on this node. */
-    List<DamagedObjectException> damaged(Storage node, ReadFaults faults) {
+    /** Reads the chosen ones on this node. */
+    List<DamagedObjectException> damaged(Storage node, ReadFaults faults, Predicate<String> chosen) {
         return node
                 .scheduler()
                 .map(
-                        List.copyOf(reads().entrySet()),
+                        reads().entrySet().stream()
+                                .filter(read -> chosen.test(read.getKey()))
+                                .toList(),
                         PARALLEL_OBJECTS,
                         read -> faults.damageIn(
                                 state,

@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -28,13 +30,25 @@ import org.slf4j.LoggerFactory;
 public record LivenessRepair(Term term) {
     private static final Logger LOG = LoggerFactory.getLogger(LivenessRepair.class);
 
-    /** Returns the damage that is left. */
-    public List<DamagedObjectException> mend() {
+    /**
+     * Returns the damage that is left.
+     *
+     * @param retake has a followed table take the files with these ids in afresh
+     */
+    public List<DamagedObjectException> mend(Consumer<Set<Long>> retake) {
+        List<DamagedObjectException> left = remake(_ -> true, retake);
+        new TwinRepair(term)
+                .mendAllBut(left.stream().map(DamagedObjectException::location).collect(Collectors.toSet()));
+        return left;
+    }
 
+    /** The same for some objects, with no look at the second copies of the others. */
+    List<DamagedObjectException> remake(Predicate<String> chosen, Consumer<Set<Long>> retake) {
         TableState state = term.confirmedState();
         List<DamagedObjectException> damaged = new ArrayList<>();
         List<DamagedObjectException> otherCopies = new ArrayList<>();
-        for (DamagedObjectException damage : new LivenessObjects(state).damaged(term.node(), term.readFaults())) {
+        for (DamagedObjectException damage :
+                new LivenessObjects(state).damaged(term.node(), term.readFaults(), chosen)) {
             List<DamagedObjectException> copies =
                     new LostKeys(term).mend(damage.location()) ? List.of() : restore(state, damage);
             if (!copies.isEmpty()) {
@@ -45,16 +59,20 @@ public record LivenessRepair(Term term) {
         Set<String> lost = stillNeeded(damaged.stream().map(DamagedObjectException::location));
 
         if (!lost.isEmpty()
-                && LossInquiry.proofIn(damaged, otherCopies).orElse(null) instanceof LossInquiry.Proof proof
-                && state.following() == null) {
+                && LossInquiry.proofIn(damaged, otherCopies).orElse(null) instanceof LossInquiry.Proof proof) {
+            LostDeletes deletes = new LostDeletes(term, proof.among(lost));
             try {
-                new LostDeletes(term, proof.among(lost)).remakeVectors();
+                if (state.following() == null) {
+                    deletes.remakeVectors();
+                } else {
+                    retake.accept(deletes.harmedFiles(term.state()));
+                    deletes.dropShards();
+                }
             } catch (DamagedObjectException other) {
                 LOG.warn("The rows of table {} cannot prove its lost deletes. {}", state.name(), other.getMessage());
             }
         }
         Set<String> left = stillNeeded(lost.stream());
-        new TwinRepair(term).mendAllBut(left);
         return damaged.stream()
                 .filter(damage -> left.contains(damage.location()))
                 .toList();

@@ -102,13 +102,20 @@ public final class TwinRepair {
         return NamedObjects.twinned(state).collect(Collectors.toCollection(TreeSet::new));
     }
 
-    void mend(TableState state, Set<String> chosen) {
+    /** Returns those that have no sound copy. */
+    Set<String> mend(TableState state, Set<String> chosen) {
         Map<String, ReadLiveness> objects = new LivenessObjects(state).reads(FileQuery.withVectorIn(chosen));
         objects.keySet().retainAll(chosen);
-        term.scheduler().map(List.copyOf(objects.entrySet()), PARALLEL_OBJECTS, object -> {
-            mend(state, object.getKey(), object.getValue());
-            return object;
-        });
+        return term
+                .scheduler()
+                .map(
+                        List.copyOf(objects.entrySet()),
+                        PARALLEL_OBJECTS,
+                        object -> Optional.of(object.getKey())
+                                .filter(location -> !mend(state, location, object.getValue())))
+                .stream()
+                .flatMap(Optional::stream)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     List<String> soundCopies(TableState state, String location, ReadLiveness read) {
@@ -125,13 +132,14 @@ public final class TwinRepair {
                 .toList();
     }
 
-    private void mend(TableState state, String location, ReadLiveness read) {
+    private boolean mend(TableState state, String location, ReadLiveness read) {
         List<String> sound = soundCopies(state, location, read);
         // If cleanup has just been between the two, its next round takes the new copy.
         if (sound.size() == 1) {
             copyToTheOther(location, sound.getFirst())
                     .ifPresent(to -> LOG.warn("{} was missing or damaged, and has been written from its twin", to));
         }
+        return !sound.isEmpty();
     }
 
     /** Returns the name that it wrote, unless the object has gone rightly. */

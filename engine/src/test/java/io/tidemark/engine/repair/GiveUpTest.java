@@ -79,7 +79,9 @@ class GiveUpTest {
         byte[] bytes = store.get(keys);
         store.delete(List.of(keys));
         afterMiss = () -> store.putIfAbsent(keys, bytes);
-        Command mend = leader -> new LivenessRepair(leader.term()).mend().size();
+        Command mend = leader -> new LivenessRepair(leader.term())
+                .mend(leader.follower()::retake)
+                .size();
 
         assertThat(server.execute("t", mend)).isZero();
     }
