@@ -15,6 +15,9 @@ A comparison then decides. If the table differs, reads wait up to 5 s for the me
 
 **Cost.** Up to 17 HEADs a second for each table and server while it is read, and one GET of each new list that a look meets. The first read after a pause of two seconds waits for them, up to a second. Steady reads do not wait.
 
-**Still so.** Reads before that look and its comparison have ended get the rows as they were committed. A manifest of the same length that was overwritten before a server first saw it is left to the other checks, and so is one that only an earlier snapshot has. It needs feature level 4.
+**Still so.** Reads before that look and its comparison have ended get the rows as they were committed. A manifest that was overwritten before a server first saw it, and has the same length and no later time than its list, is left to the other checks, and so is one that only an earlier snapshot has. It needs feature level 4.
 
 **Test.** `FollowTest.aScanAloneNoticesWhatWasOverwritten`.
+
+**Later, its time too** (`caveats/73`). A list holds the lengths of its manifests, so it is written after them. A manifest that is newer than its list, by the store's own clock, is therefore a sign at first sight. That costs one more HEAD for each manifest and list. A copied table gives each server one false alarm, which clears all earlier times.
+A later list hides the time, but its commit brings a background comparison. So what stays unseen for good is a copy that keeps both length and time. No list has a checksum, and only a comparison of every table at each start of a server would show that. The script now keeps the time. The test's case `unseen manifest of the same length` failed before.

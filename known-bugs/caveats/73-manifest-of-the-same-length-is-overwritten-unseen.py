@@ -1,8 +1,9 @@
-"""A manifest is overwritten by one of the same length while no server runs. Scans go on giving the rows as they were committed.
+"""A manifest is overwritten by one of the same length while no server runs, and keeps its time. Scans go on giving the committed rows.
 
 --control verifies an index first.
 """
 
+import os
 import shutil
 import time
 from pathlib import Path
@@ -25,7 +26,9 @@ def case(site):
     follow(node, name)
     node.index(name, "id", "id")
     node.stop()
+    before = overwritten.stat()
     shutil.copyfile(manifest, overwritten)
+    os.utime(overwritten, ns=(before.st_atime_ns, before.st_mtime_ns))
     node.start()
     if CONTROL:
         node.insist("POST", f"/v1/tables/{name}/indexes/id/verify", {})

@@ -29,6 +29,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -1929,7 +1930,7 @@ class FollowTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"manifest", "manifest of the same length", "list"})
+    @ValueSource(strings = {"manifest", "manifest of the same length", "unseen manifest of the same length", "list"})
     void aScanAloneNoticesWhatWasOverwritten(String what) throws IOException {
         create(2);
         // Appends of one row each, until two are alike. Only the last is committed.
@@ -1954,7 +1955,12 @@ class FollowTest {
         }
         String other = twin.toString();
         follow();
-        check();
+        if (what.startsWith("unseen")) {
+            Files.setLastModifiedTime(
+                    paths.get(twin), FileTime.from(Instant.now().plusSeconds(1)));
+        } else {
+            check();
+        }
         Files.move(paths.get(twin), paths.getLast(), StandardCopyOption.REPLACE_EXISTING);
 
         await().ignoreExceptionsMatching(e -> e.getMessage().contains("overwritten a manifest"))

@@ -8,6 +8,8 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.ManifestFile;
@@ -22,7 +25,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.jspecify.annotations.Nullable;
 
-/** Looks at the tags of a snapshot's list and manifests, a few at a time. What it has not seen before, it holds to the list's claims. */
+/** Looks at the tags of a snapshot's list and manifests, a few at a time. What it has not seen before, it holds to the list's claims and time. */
 final class ManifestWatch implements Sources.OverwriteWatch {
     private static final int MANIFESTS_PER_LOOK = 16;
 
@@ -36,6 +39,11 @@ final class ManifestWatch implements Sources.OverwriteWatch {
 
     private String listing = "";
     private boolean claimsHold = true;
+
+    /** The newest time of a manifest that was a sign, and of one that a comparison has since found right. */
+    private Instant latestLate = Instant.MIN;
+
+    private Instant clearedThrough = Instant.MIN;
 
     ManifestWatch(StoreFileIO io, ObjectStore store, Scheduler scheduler) {
         this.io = io;
@@ -66,6 +74,7 @@ final class ManifestWatch implements Sources.OverwriteWatch {
                 .toList();
         List<Optional<ObjectInfo>> found =
                 scheduler.map(paths, MANIFESTS_PER_LOOK + 1, path -> store.stat(io.locate(path)));
+        sign |= anyIsNewerThanItsList(snapshot, paths);
         for (int i = 0; i < paths.size(); i++) {
             sign |= isUnexpected(paths.get(i), found.get(i).orElse(null));
         }
@@ -75,7 +84,33 @@ final class ManifestWatch implements Sources.OverwriteWatch {
 
     @Override
     public void noteFalseAlarm() {
-        claimsHold = false;
+        if (latestLate.isAfter(clearedThrough)) {
+            // In a copied table most manifests may be newer than their list.
+            clearedThrough = Collections.max(List.of(latestLate, Instant.ofEpochMilli(scheduler.nowMillis())));
+        } else {
+            claimsHold = false;
+        }
+    }
+
+    /** A list has the lengths of its manifests, so it is written after them. Later changes show in their tags. */
+    private boolean anyIsNewerThanItsList(Snapshot snapshot, List<String> paths) {
+        List<String> unseen = paths.stream()
+                .filter(path -> lengths.containsKey(path) && !tags.containsKey(path))
+                .toList();
+        if (unseen.isEmpty() || !(snapshot.manifestListLocation() instanceof String list)) {
+            return false;
+        }
+        List<Optional<Instant>> times = scheduler.map(
+                Stream.concat(Stream.of(list), unseen.stream()).toList(),
+                MANIFESTS_PER_LOOK + 1,
+                path -> store.modifiedAt(io.locate(path)));
+        Instant newest =
+                times.stream().flatMap(Optional::stream).reduce(Instant.MIN, BinaryOperator.maxBy(Instant::compareTo));
+        boolean late = times.getFirst().filter(newest::isAfter).isPresent() && newest.isAfter(clearedThrough);
+        if (late && newest.isAfter(latestLate)) {
+            latestLate = newest;
+        }
+        return late;
     }
 
     private boolean isUnexpected(String path, @Nullable ObjectInfo found) {
