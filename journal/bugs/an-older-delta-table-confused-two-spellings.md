@@ -10,3 +10,5 @@ Until then, a commit that mentions a known file with any sign that writers may e
 **Cost.** One list of files for each such table. Below level 5, one for each such commit. No file is indexed again, and no version expires.
 
 **Test.** `DeltaFollowingTest.aTableThatBeganBelowLevelFiveTellsTwoSpellingsApartToo`.
+
+**Still open below level 5** (`following/73`). We looked again, by reading only. Either mention can be the escaped one, and below level 5 neither a file of the table nor the reply of an older worker has the logged text. A flag that the log has no `%3D` would take a whole list on the sequencer in each term, since an older sequencer would not keep it true. Comparing the whole version for each removal would make large partitioned tables fall behind during an upgrade. Level 5 has neither cost.
