@@ -97,6 +97,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A jumping clock forgot a dropped table's requests](bugs/a-jumping-clock-forgot-a-dropped-tables-requests.md)
 - [A kill left an upload on the disk](bugs/a-kill-left-an-upload-on-the-disk.md)
 - [A late copy of a request with no header put a setting back](bugs/a-late-bare-request-put-a-setting-back.md)
+- [A trim of the log refused the repeat of a setting](bugs/a-trim-refused-the-repeat-of-a-setting.md)
 - [A late copy of a request with no header undid a drop or a rejection](bugs/a-late-bare-request-undid-a-drop.md)
 - [A late `clean` expired later instants](bugs/a-late-clean-expired-later-instants.md)
 - [A late commit passed the old table's guard](bugs/a-late-commit-passed-the-old-tables-guard.md)

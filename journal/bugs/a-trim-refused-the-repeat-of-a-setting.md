@@ -9,6 +9,8 @@ A sibling, which the second run also showed, needed no fault. A limit of a finis
 
 We first thought of storing the instant of each setting's last change in the table's state. That needs level 5, and this run was at level 3 for most of its commits.
 
+The first form of the fix put that leniency into the shared guard. A tester found that an Iceberg client's late change of a property was then obeyed after a trim, since that route noted no answer. Only the routes that write the note are lenient now. Iceberg clients have their cookie.
+
 **Cost.** One more put for a limit or a setting of input with no header. If a client gives up with no answer, sets another value, and the log is trimmed past that, a late copy is now obeyed. That was already so when the late copy was the first to arrive, and `Tidemark-Seen` prevents both.
 
-**Tests.** `RepeatedRequestsTest.aBareSettingPassesAfterATrimUntilItHasBeenAnswered` and `aLimitOfAFinishedBuildCanBeRepeatedAfterATrim`. Both failed without the fix. No judge changed.
+**Tests.** `RepeatedRequestsTest.aBareSettingPassesAfterATrimUntilItHasBeenAnswered` and `aLimitOfAFinishedBuildCanBeRepeatedAfterATrim`. Both failed without the fix. So did the trimmed case of `ChallengesTest.noLateCopyPutsAPropertyBack`, with the first form. No judge changed.

@@ -9,6 +9,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.command.Clean;
 import io.tidemark.iceberg.rest.IcebergCatalog;
 import io.tidemark.iceberg.rest.Owner;
 import io.tidemark.iceberg.rest.Reply;
@@ -24,6 +25,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every request of a client is delivered again later, twice, with nobody to hear its reply. */
 class ChallengesTest {
@@ -118,14 +121,18 @@ class ChallengesTest {
         assertThat(dropper.cookies).doesNotContainKey("tidemark-drop-t");
     }
 
-    @Test
-    void noLateCopyPutsAPropertyBack() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noLateCopyPutsAPropertyBack(boolean trimmed) {
         Client client = new Client(true);
         client.create();
         for (String owner : List.of("ann", "bob", "ann", "bob", "ann")) {
             String update = """
                     {"requirements": [], "updates": [{"action": "set-properties", "updates": {"team": "%s"}}]}""".formatted(owner);
             assertThat(client.send("POST", TABLES + "/t", update)).isEqualTo(200);
+            if (trimmed) {
+                server.execute(server.table("t"), new Clean(null, true), Caller.PRESENT);
+            }
             for (Supplier<Reply> copy : sent) {
                 assertThat(copy.get().status()).isLessThan(500);
                 assertThat(server.table("t").header().properties()).containsEntry("team", owner);

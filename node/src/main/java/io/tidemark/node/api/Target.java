@@ -83,10 +83,17 @@ record Target(
 
     /** As {@link #alter}, for a setting, which a later request can put back. */
     void set(List<?> request, long indexId, Command command) {
-        alter(request, indexId, command);
-        if (seen == null) {
-            server.bareRequestsTo(table).noteObeyed(List.of(request, caller.requestTag()));
+        if (seen != null) {
+            execute(command);
+            return;
         }
+        BareRequests earlier = server.bareRequestsTo(table);
+        List<?> tagged = List.of(request, caller.requestTag());
+        if (earlier.mayBeLateCopy(tagged, indexId, command) && !earlier.isUnansweredRepeat(tagged, indexId, command)) {
+            throw new LateCopies(server, table).refusalToAlter();
+        }
+        execute(command);
+        earlier.noteObeyed(tagged);
     }
 
     /** Pairs with {@link #keepFromNextTable}. */

@@ -32,18 +32,20 @@ public record BareRequests(ObjectStore store, Timeline timeline, TableState tabl
      */
     public boolean mayBeLateCopy(List<?> request, long indexId, Command command) {
         String note = noteOf(request);
-        if (store.putIfAbsent(note, sight(indexId).getBytes(StandardCharsets.UTF_8))) {
-            return false;
-        }
-        String sight = new String(store.get(note), StandardCharsets.UTF_8);
-        if (undoesNothingSince(sight, indexId, command)) {
-            return false;
-        }
-        // A client that has had no answer is still trying, and a trim of the log alone is no reason to refuse it.
-        return store.stat(note + OBEYED).isPresent()
-                || instantIn(sight, indexId)
-                        .map(first -> logShowsWhatItWouldUndo(command, first))
-                        .orElse(true);
+        return !store.putIfAbsent(note, sight(indexId).getBytes(StandardCharsets.UTF_8))
+                && !undoesNothingSince(new String(store.get(note), StandardCharsets.UTF_8), indexId, command);
+    }
+
+    /**
+     * Whether no copy has been {@linkplain #noteObeyed obeyed}, and only a trim of the log puts this one in doubt. Its client is
+     * then still trying.
+     */
+    public boolean isUnansweredRepeat(List<?> request, long indexId, Command command) {
+        return store.stat(noteOf(request) + OBEYED).isEmpty()
+                && firstSightOf(request)
+                        .flatMap(sight -> instantIn(sight, indexId))
+                        .filter(first -> !logShowsWhatItWouldUndo(command, first))
+                        .isPresent();
     }
 
     /** Call it before the client hears that its setting has been made. */
