@@ -128,6 +128,19 @@ class UnfitValuesTest {
     }
 
     @Test
+    void soIsOneUnderAnIndexThatEndsInText() {
+        String table = "t" + tables++;
+        shell.ok("table create " + table + " id:long g:long at:timestamptz n:int day:date s:string --key id");
+        shell.ok("index create " + table + " at,s --name i");
+        shell.ok("import " + table + " lake/" + FILE);
+        String lookup = "lookup " + table + " i --columns id ";
+        for (String condition : new String[] {"", "--from ", "--to "}) {
+            assertNamesTheFile(lookup + condition + IN_THE_SAME_MICROSECOND);
+        }
+        assertThat(shell.rows(lookup + "--from 2001-09-09T01:46:41.000001Z")).containsExactly("3");
+    }
+
+    @Test
     void aLaterTermDoesNotPutATimeWithNanosecondsBeforeARange() {
         assertNamesTheFile("lookup " + importedUnder("at,g") + " i --columns id --from [\"2001-09-09T01:46:41Z\",9]");
     }

@@ -44,9 +44,9 @@ public record KeyRanges(List<KeyRange> ranges) {
             }
             case Condition.Prefix prefix -> List.of(encoder.prefix(terms.applyTo(prefix.leading())));
             case Condition.Range range ->
-                List.of(encoder.range(
+                encoder.rangeWithGaps(
                         range.from() == null ? null : terms.applyTo(range.from()),
-                        range.to() == null ? null : terms.applyTo(range.to())));
+                        range.to() == null ? null : terms.applyTo(range.to()));
             case Condition.IsNull _ -> List.of(encoder.isNull());
             case Condition.Encoded encoded -> encoded.ranges();
         };
@@ -103,7 +103,8 @@ public record KeyRanges(List<KeyRange> ranges) {
         int begun = begunBy(bytes, start, end);
         byte[] key = Arrays.copyOfRange(bytes, start, end);
         // A range that ends inside the gap has the gap's key too, but not the next one.
-        byte[] beyondGap = Arrays.copyOf(KeyEncoder.gapAfter(key), key.length + 2);
+        byte[] gap = KeyEncoder.gapAfter(key);
+        byte[] beyondGap = Arrays.copyOf(gap, gap.length + 1);
         return begun > 0
                 && !Arrays.equals(ranges.get(begun - 1).from(), key)
                 && ranges.get(begun - 1).contains(beyondGap, 0, beyondGap.length);

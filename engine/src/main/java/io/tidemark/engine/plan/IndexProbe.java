@@ -138,7 +138,7 @@ record IndexProbe(IndexSpec index, List<ColumnFilter.OneOf> equalities, List<Col
         List<KeyRange> ranges = new ArrayList<>();
         for (Object[] stored : leads) {
             @Nullable Object[] lead = index.terms().applyTo(stored);
-            KeyRange range = lead.length == 0 ? new KeyRange(new byte[0], null) : startingWith(encoder, index, lead);
+            KeyRange range = lead.length == 0 ? new KeyRange(new byte[0], null) : startingWith(encoder, lead);
             for (ColumnFilter bound : bounds) {
                 range = intersect(range, rangeOf(encoder, index, stored, bound));
             }
@@ -155,13 +155,13 @@ record IndexProbe(IndexSpec index, List<ColumnFilter.OneOf> equalities, List<Col
             case ColumnFilter.Prefix prefix -> encoder.prefix(index.terms().applyTo(append(lead, prefix.start())));
             case ColumnFilter.From from -> {
                 @Nullable Object[] values = index.terms().applyTo(append(lead, from.value()));
-                byte[] after = from.inclusive() ? null : after(encoder, index, values);
+                byte[] after = from.inclusive() ? null : encoder.after(values);
                 yield after == null ? encoder.range(values, null) : new KeyRange(after, null);
             }
             case ColumnFilter.To to -> {
                 @Nullable Object[] values = index.terms().applyTo(append(lead, to.value()));
                 byte[] end = to.inclusive()
-                        ? after(encoder, index, values)
+                        ? encoder.after(values)
                         : encoder.range(values, null).from();
                 yield new KeyRange(encoder.range(null, null).from(), end);
             }
@@ -170,14 +170,8 @@ record IndexProbe(IndexSpec index, List<ColumnFilter.OneOf> equalities, List<Col
         };
     }
 
-    private static KeyRange startingWith(KeyEncoder encoder, IndexSpec index, @Nullable Object[] values) {
-        return new KeyRange(encoder.range(values, null).from(), after(encoder, index, values));
-    }
-
-    /** The first key after all those whose first columns equal the values. */
-    private static byte @Nullable [] after(KeyEncoder encoder, IndexSpec index, @Nullable Object[] values) {
-        byte[] lowest = encoder.range(values, null).from();
-        return (values.length == index.terms().size() ? KeyRange.exactly(lowest) : KeyRange.startingWith(lowest)).to();
+    private static KeyRange startingWith(KeyEncoder encoder, @Nullable Object[] values) {
+        return new KeyRange(encoder.range(values, null).from(), encoder.after(values));
     }
 
     private static KeyRange intersect(KeyRange a, KeyRange b) {

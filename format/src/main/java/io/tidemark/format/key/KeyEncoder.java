@@ -17,11 +17,14 @@ import org.jspecify.annotations.Nullable;
  * <p>No comparison matches null. A question may be more precise than its column (see {@link Values#parseProbe}).
  * It then lies in the <em>gap</em> between two values that the column can hold. One key stands for the whole gap. No row has
  * that key, but a file's unreadable value may lie there too, so every range that reaches into a gap has it.
+ *
+ * <p>That key sorts between the rows on either side, unless the next column is the last and is text or binary. Such
+ * values leave no room above them, so the key is then one that lies among them and that none of them has.
  */
 public final class KeyEncoder {
     private static final KeyRange NOTHING = new KeyRange(new byte[0], new byte[0]);
-    /** Above the first byte of any further column. */
-    private static final byte GAP = (byte) 0xFF;
+    /** So many bytes of FF are above a further column's marker, and above any last value of fixed width. */
+    private static final int GAP_BYTES = 2 * Long.BYTES + 1;
 
     private final List<Column> columns;
 
@@ -54,8 +57,12 @@ public final class KeyEncoder {
             return Optional.empty();
         }
         Bound bound = lowestFrom(values);
+        byte[] gap = bound.gap();
+        if (gap != null) {
+            return Optional.of(KeyRange.exactly(gap));
+        }
         return Optional.of(bound.key())
-                .map(values.length == columns.size() || !bound.exact() ? KeyRange::exactly : KeyRange::startingWith);
+                .map(values.length == columns.size() ? KeyRange::exactly : KeyRange::startingWith);
     }
 
     /** Keys whose first columns equal the values, except that a last value of text or binary need only start so. */
@@ -72,8 +79,9 @@ public final class KeyEncoder {
             return NOTHING;
         }
         Bound bound = lowestFrom(values);
-        if (!bound.exact()) {
-            return KeyRange.exactly(bound.key());
+        byte[] gap = bound.gap();
+        if (gap != null) {
+            return KeyRange.exactly(gap);
         }
         byte[] key = bound.key();
         boolean empty = "".equals(values[end]) || (values[end] instanceof byte[] bytes && bytes.length == 0);
@@ -94,6 +102,30 @@ public final class KeyEncoder {
         return upper != null && Arrays.compareUnsigned(lower, upper) >= 0 ? NOTHING : new KeyRange(lower, upper);
     }
 
+    /** The {@link #range}, and the key of the gap in which it begins, if that key lies before it. */
+    public List<KeyRange> rangeWithGaps(@Nullable Object @Nullable [] from, @Nullable Object @Nullable [] to) {
+        KeyRange range = range(from, to);
+        if (from == null) {
+            return List.of(range);
+        }
+        Bound lower = rangeEnd(from);
+        byte[] gap = lower.gap();
+        return gap != null
+                        && !Arrays.equals(gap, lower.key())
+                        && (to == null
+                                || Arrays.compareUnsigned(
+                                                lower.key(), rangeEnd(to).key())
+                                        <= 0)
+                ? List.of(KeyRange.exactly(gap), range)
+                : List.of(range);
+    }
+
+    /** A key that parts the stored keys whose first columns are above the values from the rest. Null is the end. */
+    public byte @Nullable [] after(@Nullable Object[] values) {
+        Bound bound = rangeEnd(values);
+        return bound.exact() ? leading(values).orElseThrow().to() : bound.asUpperEnd();
+    }
+
     /** Keys whose first column is null. */
     public KeyRange isNull() {
         return columns.size() == 1
@@ -108,7 +140,12 @@ public final class KeyEncoder {
         for (int i = 0; i < columns.size(); i++) {
             Type type = columns.get(i).type();
             if (Floors.mayBeOne(type, reader.next(type, isLast(i)))) {
-                gaps.add(gapAfter(Arrays.copyOf(rounded, reader.position())));
+                byte[] start = Arrays.copyOf(rounded, reader.position());
+                // Even with no room, a range that runs from the rounded value past the gap has this key.
+                gaps.add(gapAfter(start));
+                if (leavesNoRoomAfter(i)) {
+                    gaps.add(unusedKeyAmong(start));
+                }
             }
         }
         return gaps;
@@ -116,9 +153,21 @@ public final class KeyEncoder {
 
     /** @param start of a key, up to the end of a value of fixed width */
     public static byte[] gapAfter(byte[] start) {
-        byte[] gap = Arrays.copyOf(start, start.length + 1);
-        gap[start.length] = GAP;
+        byte[] gap = Arrays.copyOf(start, start.length + GAP_BYTES);
+        Arrays.fill(gap, start.length, gap.length, (byte) 0xFF);
         return gap;
+    }
+
+    /** A last value of text or binary never begins with 00 01. */
+    private static byte[] unusedKeyAmong(byte[] start) {
+        byte[] key = Arrays.copyOf(start, start.length + 2);
+        key[start.length + 1] = 1;
+        return key;
+    }
+
+    private boolean leavesNoRoomAfter(int column) {
+        return isLast(column + 1)
+                && !KeyBuffer.hasFixedWidth(columns.get(column + 1).type());
     }
 
     /** Returns the columns if they can make a key. */
@@ -134,10 +183,17 @@ public final class KeyEncoder {
         return List.copyOf(columns);
     }
 
+    /** @param gap the key of the gap in which the values lie, if they do */
     @SuppressWarnings("ArrayRecordComponent")
-    private record Bound(byte[] key, boolean exact) {
+    private record Bound(byte[] key, byte @Nullable [] gap) {
+        boolean exact() {
+            return gap == null;
+        }
+
         byte[] asUpperEnd() {
-            return exact ? key : Objects.requireNonNull(KeyRange.exactly(key).to());
+            return Arrays.equals(key, gap)
+                    ? Objects.requireNonNull(KeyRange.exactly(key).to())
+                    : key;
         }
     }
 
@@ -154,10 +210,16 @@ public final class KeyEncoder {
         KeyBuffer key = new KeyBuffer();
         for (int i = 0; i < values.length; i++) {
             if (!Floors.put(key, columns.get(i).type(), Objects.requireNonNull(values[i]), isLast(i))) {
-                return new Bound(gapAfter(key.toByteArray()), false);
+                byte[] start = key.toByteArray();
+                return leavesNoRoomAfter(i)
+                        ? new Bound(
+                                Objects.requireNonNull(
+                                        KeyRange.startingWith(start).to()),
+                                unusedKeyAmong(start))
+                        : new Bound(gapAfter(start), gapAfter(start));
             }
         }
-        return new Bound(key.toByteArray(), true);
+        return new Bound(key.toByteArray(), null);
     }
 
     private boolean isLast(int column) {
