@@ -75,6 +75,8 @@ class FollowEnginesTest {
                 cluster = nodes;
                 spark = sql;
                 nameCatalog("source", catalog.uri(), s3);
+                // On a busy machine each try of Spark's would take longer than the gap between Flink's commits.
+                spark.sql("SET `spark.sql.catalog.source.header." + RestCatalogServer.FAVOURED + "`=true");
                 createSource();
                 cluster.command("follow", "events", "source.db.events");
                 try (Flink flink = upserts(catalog.uri(), s3)) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
@@ -53,7 +54,13 @@ public final class RestCatalogServer implements AutoCloseable {
         System.setProperty("sun.net.httpserver.nodelay", "true");
     }
 
+    /** A header. Once such a writer has lost a commit, the others' commits wait for its next try. */
+    public static final String FAVOURED = "X-Favoured";
+
+    private static final long LONGEST_TURN_SECONDS = 60;
+
     private final Map<String, String> jdbcProperties;
+    private volatile CompletableFuture<Boolean> favouredTurn = CompletableFuture.completedFuture(true);
     private final JdbcCatalog catalog = new JdbcCatalog();
     private final AtomicReference<CompletableFuture<?>> nextLoad =
             new AtomicReference<>(CompletableFuture.completedFuture(true));
@@ -232,8 +239,10 @@ public final class RestCatalogServer implements AutoCloseable {
             return switch (exchange.getRequestMethod()) {
                 case "POST" -> {
                     beforeNextCommit.getAndSet(() -> {}).run();
-                    yield CatalogHandlers.updateTable(
-                            catalog, id, JSON.readValue(exchange.getRequestBody(), UpdateTableRequest.class));
+                    yield commit(
+                            id,
+                            JSON.readValue(exchange.getRequestBody(), UpdateTableRequest.class),
+                            exchange.getRequestHeaders().containsKey(FAVOURED));
                 }
                 case "DELETE" -> Map.of("dropped", catalog.dropTable(id, false));
                 default -> {
@@ -271,6 +280,24 @@ public final class RestCatalogServer implements AutoCloseable {
                 yield Map.of();
             }
         };
+    }
+
+    private Object commit(TableIdentifier id, UpdateTableRequest request, boolean favoured) {
+        if (!favoured) {
+            favouredTurn.join();
+            return CatalogHandlers.updateTable(catalog, id, request);
+        }
+        try {
+            Object reply = CatalogHandlers.updateTable(catalog, id, request);
+            favouredTurn.complete(true);
+            return reply;
+        } catch (CommitFailedException lost) {
+            if (favouredTurn.isDone()) {
+                favouredTurn = new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, LONGEST_TURN_SECONDS, TimeUnit.SECONDS);
+            }
+            throw lost;
+        }
     }
 
     private static SnapshotMode modeOf(HttpExchange exchange) {
