@@ -77,7 +77,7 @@ final class ValuesFile {
         if (isJson) {
             return new ValuesInJson(columnNames.get()).read(text);
         }
-        if (START_OF_JSON.matcher(text.stripLeading()).lookingAt() && new ValuesInJson(columnNames.get()).areIn(text)) {
+        if (START_OF_JSON.matcher(text.stripLeading()).lookingAt() && hasValuesInJson(columnNames.get())) {
             throw ErrorCode.INVALID.error(
                     "Cannot tell whether its braces or brackets belong to its values. If it is JSON, end its"
                             + " name in .json or .jsonl. Otherwise give such values as arguments.");
@@ -123,6 +123,11 @@ final class ValuesFile {
         // A list is no CSV, so nothing has put a guard there unless the user says so.
         boolean literal = !namedCsv && apostrophes == Apostrophes.AUTO;
         return literal ? lines.stream().map(ofLine).toList() : plain(lines, ofLine);
+    }
+
+    private boolean hasValuesInJson(List<String> terms) {
+        return new ValuesInJson(terms)
+                .areIn(text, terms.stream().map(ValuesFile::pathOf).toList());
     }
 
     /** Any other name may be meant for the index's next column, and passing it over would give too many rows. */

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 record ValuesInJson(List<String> columns) {
 
     List<Object> read(String text) {
+        List<Object> values = new ArrayList<>();
+        collect(parse(text), values);
+        return values;
+    }
+
+    private static @Nullable Object parse(String text) {
         List<@Nullable Object> documents = new ArrayList<>();
         try (JsonParser json = Json.MAPPER.createParser(text)) {
             while (json.nextToken() != null) {
@@ -25,17 +32,28 @@ record ValuesInJson(List<String> columns) {
         } catch (IOException e) {
             throw ErrorCode.INVALID.error("Invalid JSON: " + e.getMessage(), e);
         }
-        List<Object> values = new ArrayList<>();
-        collect(documents.size() == 1 ? documents.getFirst() : documents, values);
-        return values;
+        return documents.size() == 1 ? documents.getFirst() : documents;
     }
 
-    boolean areIn(String text) {
+    /** @param paths in lower case. A row that names the start of one counts, though its value may be unusable. */
+    boolean areIn(String text, List<String> paths) {
         try {
-            return !read(text).isEmpty();
+            return namesAny(parse(text), paths) || !read(text).isEmpty();
         } catch (TidemarkException otherText) {
             return false;
         }
+    }
+
+    private static boolean namesAny(@Nullable Object json, List<String> paths) {
+        return switch (json) {
+            case List<?> several -> several.stream().anyMatch(each -> namesAny(each, paths));
+            case Map<?, ?> row ->
+                row.keySet().stream()
+                                .map(name -> name.toString().toLowerCase(Locale.ROOT) + ".")
+                                .anyMatch(start -> paths.stream().anyMatch(path -> (path + ".").startsWith(start)))
+                        || namesAny(row.get("rows"), paths);
+            case null, default -> false;
+        };
     }
 
     /** A tree of Jackson's would round a number. It must stay one, so that the server does not take it for text. */

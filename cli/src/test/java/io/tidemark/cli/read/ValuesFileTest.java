@@ -63,6 +63,13 @@ class ValuesFileTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"{'n':1}\n{'id':'a'}", "[{'ID':'a'}]", "{'id':{'n':1}}"})
+    void soAreRowsThatNameTheColumnAndDoNotAllGiveItsValue(String json) {
+        assertThatThrownBy(() -> read("to-erase", json, "id")).hasMessageContaining(".jsonl");
+        assertThatThrownBy(() -> read("to-erase", json, "lower(id)")).hasMessageContaining(".jsonl");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"[draft] a\n[b]", "[1,2]", "[1]\n[2]", "[{a}]", "[\n]", "[\na"})
     void otherLinesInBracketsAreValues(String text) throws IOException {
         assertThat(read("to-erase", text, "id")).isEqualTo(text.lines().toList());
