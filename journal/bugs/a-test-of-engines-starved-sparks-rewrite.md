@@ -7,3 +7,4 @@
 **Fix.** The test's catalog gives Spark a turn. After Spark has lost a commit, Flink's commits wait until Spark's next success, for at most a minute. Flink still commits while Spark rewrites and during its first try, and no check, limit or workload has changed. More retries would not have helped, since each is as slow as the last.
 
 **Test.** `FollowEnginesTest` itself. We did not reproduce the failure, so the cause comes from its report and from reading.
+A model that did not write the change read it, and found the test as strict. Only the source's writers wait for each other, and no assertion changed.

@@ -132,6 +132,17 @@ class ImportedValuesTest {
     }
 
     @Test
+    void aWriteTakesDistinctKeysFromPartitionsBelowTheFoldersOfTwoRuns() throws IOException {
+        Path first = save("runs/run=7/out/store=1/hour=3/a", "id:long", "{\"id\":1}");
+        Path second = save("runs/run=8/out/store=1/hour=3/a", "id:long", "{\"id\":2}");
+        shell.ok("table create runs id:long store:int --key id");
+
+        shell.ok("write runs " + first + " " + second);
+
+        assertThat(shell.rows("scan runs --columns id")).containsExactlyInAnyOrder("1", "2");
+    }
+
+    @Test
     void twoDotsAfterALinkLeadToTheFolderAboveItsTarget() throws IOException {
         save("dots/a", "id:long", "{\"id\":1}");
         Path meant = save("dots/day/a", "id:long", "{\"id\":2}");

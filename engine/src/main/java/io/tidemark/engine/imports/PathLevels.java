@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -45,6 +46,12 @@ public final class PathLevels {
      * Returns the properties that remember those, since the earlier files may be compacted away.
      */
     static Map<String, String> checkNew(TableState table, List<String> files, boolean imports) {
+        return checkNew(table, files, file -> imports ? levelsOfOneValue(table.schema(), file) : List.of());
+    }
+
+    /** @param ofOneValue gives the levels of a file that must be as in earlier files */
+    private static Map<String, String> checkNew(
+            TableState table, List<String> files, Function<String, List<PartitionFolder>> ofOneValue) {
         Map<String, String> properties = table.header().properties();
         Set<String> passed = new TreeSet<>(
                 List.of(HeaderNote.PASSED_LEVELS.in(properties).orElse("").split("/")));
@@ -60,24 +67,21 @@ public final class PathLevels {
                 }
             }
         }
-        if (imports
-                && files.stream()
-                        .anyMatch(
-                                file -> !levelsOfOneValue(table.schema(), file).isEmpty())) {
+        if (files.stream().anyMatch(file -> !ofOneValue.apply(file).isEmpty())) {
             // An earlier release noted no values, but its first file may still show them.
             if (passed.stream().noneMatch(level -> level.contains("="))
                     && table.file(0) instanceof DataFile first
                     && first.imported()) {
-                grown |= addValues(table.schema(), List.of(first.source().location()), passed);
+                grown |= addValues(ofOneValue, List.of(first.source().location()), passed);
             }
-            grown |= addValues(table.schema(), files, passed);
+            grown |= addValues(ofOneValue, files, passed);
         }
         return grown ? HeaderNote.PASSED_LEVELS.of(String.join("/", passed)) : Map.of();
     }
 
-    /** The same for files whose rows a writer copies. The table keeps no note of them. */
+    /** The same for files whose rows a writer copies. The table keeps no note of them, and the writer compares their keys. */
     public static void checkCopied(TableState table, List<String> files) {
-        checkNew(table, files, true);
+        checkNew(table, files, file -> levelsWithNoColumn(table.schema(), file));
     }
 
     /**
@@ -109,10 +113,11 @@ public final class PathLevels {
     }
 
     /** Returns whether any was new, and refuses a second value of one level. */
-    private static boolean addValues(Schema schema, List<String> files, Set<String> passed) {
+    private static boolean addValues(
+            Function<String, List<PartitionFolder>> ofOneValue, List<String> files, Set<String> passed) {
         boolean grown = false;
         for (String file : files) {
-            List<PartitionFolder> levels = levelsOfOneValue(schema, file);
+            List<PartitionFolder> levels = ofOneValue.apply(file);
             for (PartitionFolder level : levels) {
                 String start = level.column().toLowerCase(Locale.ROOT) + "=";
                 if (!passed.contains(withValue(level)) && passed.stream().anyMatch(other -> other.startsWith(start))) {
