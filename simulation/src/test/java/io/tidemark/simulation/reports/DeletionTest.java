@@ -86,6 +86,23 @@ class DeletionTest {
     }
 
     @Test
+    void aRepeatThatIsTooLateIsNamedAsItsClientKnowsIt() {
+        Story.tell(1, KEYLESS, new Retention(60, 60, 3600), Settings.DEFAULT, story -> {
+            story.write(row(1, "old"), row(2, "new"));
+            story.client.deleteWhere("d", tagIs("old"));
+            for (int round = 0; round < 3; round++) {
+                story.write(row(3, "old"));
+                story.client.process().sleep(Duration.ofSeconds(70));
+                story.cleanAll();
+            }
+
+            assertThatThrownBy(() -> story.client.deleteWhere("d", tagIs("old")))
+                    .hasMessage(
+                            "Cannot tell whether deletion 'd' committed: its first try is older than the time for which requests are remembered");
+        });
+    }
+
+    @Test
     void anIndexSparesTheFilesThatHaveNoMatch() {
         Story.tell(KEYLESS, story -> {
             String spared = story.fileOf(story.write(row(1, "a"), row(2, "z")));

@@ -4,6 +4,7 @@ import io.tidemark.core.Since;
 import io.tidemark.store.Slice;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ public record Deletion(
     public static final int FEATURE_LEVEL = 4;
     public static final int LEVEL_OF_AUTHORS = 5;
 
+    private static final String NAME_PREFIX = "\0deletion ";
+
     /**
      * The matches in some files, dead ones included.
      *
@@ -41,7 +44,7 @@ public record Deletion(
      * very late repeat expire, which would otherwise kill later writes.
      */
     public Ledger.Claim claim() {
-        String name = "\0deletion " + requestId;
+        String name = NAME_PREFIX + requestId;
         StringBuilder whole =
                 new StringBuilder(name).append(condition.keys().terms().texts());
         condition.keyRanges().stream()
@@ -49,6 +52,13 @@ public record Deletion(
                 .forEach(range ->
                         whole.append(' ').append(range.from()).append('-').append(range.to()));
         return new Ledger.Claim(name, List.of(), List.of(whole.toString()));
+    }
+
+    /** The id that its client gave, if the claim is a deletion's. */
+    static Optional<String> requestIdOf(Ledger.Claim claim) {
+        return Optional.of(claim.requestId())
+                .filter(name -> name.startsWith(NAME_PREFIX))
+                .map(name -> name.substring(NAME_PREFIX.length()));
     }
 
     public Deletion searched(long below, List<Found> more) {
@@ -67,7 +77,7 @@ public record Deletion(
 
     /** The ledger remembers under this name when it failed. */
     public String nameOfFailure() {
-        return "\0deletion " + requestId;
+        return NAME_PREFIX + requestId;
     }
 
     /** The pin of the deletion that is under way with this request id. */

@@ -254,8 +254,12 @@ public record Ledger(
     }
 
     public static TidemarkException tooOld(Claim claim, String what) {
-        return ErrorCode.EXPIRED.error("Cannot tell whether request '" + claim.requestId() + "' committed: " + what
-                + " is older than the time for which requests are remembered");
+        // What a deletion claims as a file is its whole condition, encoded.
+        String doubt = Deletion.requestIdOf(claim)
+                .map(id -> "deletion '" + id + "' committed: its first try")
+                .orElseGet(() -> "request '" + claim.requestId() + "' committed: " + what);
+        return ErrorCode.EXPIRED.error(
+                "Cannot tell whether " + doubt + " is older than the time for which requests are remembered");
     }
 
     public static TidemarkException used(String what, long instant) {
