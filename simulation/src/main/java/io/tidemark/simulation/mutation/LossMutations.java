@@ -100,6 +100,18 @@ final class LossMutations {
                     "Go by the catalog alone",
                     new Edit("TableMaker", "tables.lostEntries().requireNoneNamed(name);", "")),
             new Mutation(
+                            "drop-needs-entry",
+                            "A table whose catalog entry is lost is not dropped",
+                            "Drop it",
+                            new Edit("LostEntries", "requireNoneNamed(table.name());", ""))
+                    .shownBy("NamesTest#aTableWhoseEntry*"),
+            new Mutation(
+                            "drop-witnessed",
+                            "A dropped table's last instant has a witness outside the catalog",
+                            "Write none",
+                            new Edit("LiveNameSync", "names.witnessDrop(dropped.name(), dropped.instant());", ""))
+                    .shownBy("NamesTest#theLostEntry*"),
+            new Mutation(
                             "keys-before-expiry",
                             "A file expires only once its unsettled keys have two copies",
                             "Leave that to later upkeep",

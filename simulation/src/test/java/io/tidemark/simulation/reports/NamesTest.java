@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.lookup.ReadOptions;
@@ -16,6 +17,7 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.log.LiveNames;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -71,6 +73,62 @@ class NamesTest {
             assertThatThrownBy(() -> story.client.ask("table", (server, _) -> server.table(OTHER.name())))
                     .isInstanceOf(DamagedObjectException.class);
             assertThatThrownBy(() -> story.client.create(OTHER)).isInstanceOf(DamagedObjectException.class);
+        });
+    }
+
+    @Test
+    void aVisitDoesNotHideALostEntry() {
+        Story.tell(Story.TAGGED, story -> {
+            write(story.client.create(OTHER));
+            lose("catalog/other/", story);
+            restartServers(story);
+
+            for (Machine machine : story.cluster.servers()) {
+                assertThatThrownBy(
+                                () -> story.client.through(machine).ask("table", (server, _) -> server.table("other")))
+                        .isInstanceOf(DamagedObjectException.class)
+                        .hasMessageContaining("catalog/other/");
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTableWhoseEntryIsLostIsNotDropped(boolean byId) {
+        Story.tell(Story.TAGGED, story -> {
+            Client client = story.client.create(OTHER);
+            TableState table = client.table();
+            lose("catalog/other/", story);
+
+            assertThatThrownBy(() -> client.ask("drop", (server, _) -> {
+                        if (byId) {
+                            server.dropTableAsOf(table, table.instant(), Caller.PRESENT);
+                        } else {
+                            server.dropTable(table, false, Caller.PRESENT);
+                        }
+                        return table;
+                    }))
+                    .isInstanceOf(DamagedObjectException.class)
+                    .hasMessageContaining("catalog/other/");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLostEntryOfADroppedTableFreesNoInstant(boolean diedBeforeUnlisting) {
+        Story.tell(Story.TAGGED, story -> {
+            Client first = story.client.create(OTHER);
+            long old = write(first);
+            String id = first.table().id();
+            first.execute(new DropTable());
+            if (diedBeforeUnlisting) {
+                story.client.process().sleep(Duration.ofSeconds(2));
+                lose("witness/@dropped/", story);
+                new LiveNames(story.client.store()).add(OTHER.name(), id);
+            }
+            lose("catalog/other/", story);
+
+            assertThat(story.client.create(OTHER).table().instant()).isGreaterThan(old);
         });
     }
 

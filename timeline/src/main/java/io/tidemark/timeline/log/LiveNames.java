@@ -7,11 +7,13 @@ import java.util.List;
 /**
  * The names of the tables that exist, as {@code catalog/@tables/NAME@TABLE}, so that a listing opens no table and meets no
  * dropped one. The {@link Catalog} and a table's log decide what a name means, but this shows if the catalog has lost an entry.
- * So does {@code witness/@names/NAME/TABLE}, even if the whole catalog is lost.
+ * So does {@code witness/@names/NAME/TABLE}, even if the whole catalog is lost. {@code witness/@dropped/NAME/INSTANT} keeps
+ * the last instant of a dropped table through such a loss.
  */
 public final class LiveNames {
     private static final String FOLDER = "catalog/@tables/";
     private static final String WITNESSES = Witness.folderOf("@names");
+    private static final String DROPS = Witness.folderOf("@dropped");
     private static final String COMPLETE = "catalog/@complete/tables";
     private static final byte[] EMPTY = new Envelope("TMLN", 1).seal(new byte[0]);
 
@@ -74,6 +76,21 @@ public final class LiveNames {
 
     public void remove(String name, String tableId) {
         store.delete(List.of(location(name, tableId), new Entry(name, tableId).witness()));
+    }
+
+    public void witnessDrop(String name, long instant) {
+        store.putIfAbsent(DROPS + name + "/" + instant, EMPTY);
+    }
+
+    /** The first instant that follows every witnessed drop of the name, or zero if there is none. */
+    public long instantAfterDrops(String name) {
+        String folder = DROPS + name + "/";
+        return store.list(folder, Integer.MAX_VALUE).stream()
+                .map(object -> object.location().substring(folder.length()))
+                .filter(instant -> instant.matches("[0-9]{1,18}"))
+                .mapToLong(instant -> Long.parseLong(instant) + 1)
+                .max()
+                .orElse(0);
     }
 
     /** False for a store of release 0.1.0, until its tables have been entered here and in the {@link WakeSchedule}. */

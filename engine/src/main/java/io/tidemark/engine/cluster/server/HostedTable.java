@@ -368,8 +368,12 @@ final class HostedTable implements TableSource {
     }
 
     private void unlist() {
+        // Another server may have recorded the drop, whose instant is needed.
         host.lifetime()
-                .attempt("Unlisting a dropped table", () -> host.liveNames().unlist(known()));
+                .attempt(
+                        "Unlisting a dropped table",
+                        () -> host.liveNames()
+                                .unlist(dropped() ? known() : timeline.fresh().state()));
     }
 
     <R> R executeHere(SequencerRequest<R> command, @Nullable String author) {

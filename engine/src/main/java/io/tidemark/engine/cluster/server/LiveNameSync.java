@@ -2,11 +2,13 @@ package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.Storage;
+import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.LiveNames;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.log.WakeSchedule;
+import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 
@@ -51,17 +53,29 @@ final class LiveNameSync {
             return true;
         }
         // The usual reason for a missing entry is a drop that this server has not heard of yet.
-        boolean live = !timeline.fresh().state().header().dropped()
-                && catalog.latest(table.name())
-                        .filter(entry -> entry.tableId().equals(table.id()))
-                        .isPresent();
+        boolean live = !timeline.fresh().state().header().dropped() && isLatestInCatalog(table);
         if (live) {
             names.add(table.name(), table.id());
         }
         return live;
     }
 
+    boolean isLatestInCatalog(TableState table) {
+        return catalog.latest(table.name())
+                .filter(entry -> entry.tableId().equals(table.id()))
+                .isPresent();
+    }
+
+    long instantAfterDrops(String name) {
+        return Names.valid(name) ? names.instantAfterDrops(name) : 0;
+    }
+
     void unlist(TableState dropped) {
+        // Nobody has seen the instants of a table that never got its name.
+        if (dropped.header().level() >= TableCreated.SUCCESSION_LEVEL
+                && names.witnessed(dropped.name()).contains(new LiveNames.Entry(dropped.name(), dropped.id()))) {
+            names.witnessDrop(dropped.name(), dropped.instant());
+        }
         names.remove(dropped.name(), dropped.id());
     }
 

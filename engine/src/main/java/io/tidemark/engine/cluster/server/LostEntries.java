@@ -7,6 +7,7 @@ import io.tidemark.timeline.log.LiveNames;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.log.WakeSchedule;
 import io.tidemark.timeline.state.Names;
+import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -52,8 +53,9 @@ final class LostEntries {
                 .toList();
         for (LiveNames.Entry live : named) {
             Optional<Catalog.Entry> latest = host.liveNames().catalog().latest(name);
-            if (isDropped(live)) {
-                names.remove(name, live.tableId());
+            TableState table = stateOf(live);
+            if (table.header().dropped()) {
+                host.liveNames().unlist(table);
             } else if (latest.filter(entry -> entry.tableId().equals(live.tableId()))
                     .isEmpty()) {
                 int generation = latest.map(entry -> entry.generation() + 1).orElse(0);
@@ -62,6 +64,13 @@ final class LostEntries {
                         "it is missing, though table '" + name + "' exists. Restore it, or free the name by deleting "
                                 + live.location() + " and " + live.witness());
             }
+        }
+    }
+
+    /** A drop takes away the live name, which is the only sign that the entry is lost. */
+    void requireEntryOf(TableState table) {
+        if (!host.liveNames().isLatestInCatalog(table)) {
+            requireNoneNamed(table.name());
         }
     }
 
@@ -89,12 +98,10 @@ final class LostEntries {
                 .forEach(names::witness);
     }
 
-    private boolean isDropped(LiveNames.Entry live) {
+    private TableState stateOf(LiveNames.Entry live) {
         return new Timeline(host.logOf(live.tableId()), node.scheduler())
                 .fresh()
-                .state()
-                .header()
-                .dropped();
+                .state();
     }
 
     private List<LiveNames.Entry> liveNames() {

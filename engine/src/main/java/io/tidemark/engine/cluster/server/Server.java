@@ -364,6 +364,7 @@ public final class Server implements AutoCloseable {
 
     /** @param keepRows for a while, as {@link DropsByName#kept} lists them */
     public void dropTable(TableState table, boolean keepRows, Caller caller) {
+        tables.lostEntries().requireEntryOf(table);
         dropsByName.admit(table, keepRows, caller);
         forerunners.save(table);
         tables.hosted(table.id()).drop(new DropTable(), table, caller);
@@ -371,6 +372,7 @@ public final class Server implements AutoCloseable {
 
     /** For a caller that has named the table by its id. It is void if the table was altered after the instant. */
     public void dropTableAsOf(TableState table, long seen, Caller caller) {
+        tables.lostEntries().requireEntryOf(table);
         forerunners.save(table);
         tables.hosted(table.id()).drop(new DropTable().asOf(() -> seen), table, caller);
     }

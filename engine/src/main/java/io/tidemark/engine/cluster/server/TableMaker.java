@@ -23,8 +23,10 @@ record TableMaker(Host host, HostedTables tables) {
     FreeName vacancy(String name, Caller caller) {
         FreeName vacancy = nextPlace(name);
         tables.lostEntries().requireNoneNamed(name);
+        // The catalog may have lost the entry of a dropped table.
+        long firstInstant = Math.max(vacancy.firstInstant(), host.liveNames().instantAfterDrops(name));
         caller.checkWaiting();
-        return vacancy;
+        return new FreeName(vacancy.generation(), firstInstant, vacancy.idEnding());
     }
 
     TableState create(FreeName vacancy, TableHeader header, List<Command> first) {

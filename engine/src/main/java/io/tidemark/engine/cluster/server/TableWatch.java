@@ -126,12 +126,21 @@ final class TableWatch {
         if (visitPending.get()
                 && (!nameChecked || lacksName())
                 && !state.header().dropped()) {
-            if (hasName()) {
+            if (hasName() && hasSoundEntry(state)) {
                 tables.named(state.name(), state.id());
             }
             nameChecked = true;
         }
         return state;
+    }
+
+    /** Without one the table is still looked after, but its requests go to the catalog and are told of the damage. */
+    private boolean hasSoundEntry(TableState state) {
+        try {
+            return host.liveNames().isLatestInCatalog(state);
+        } catch (DamagedObjectException damage) {
+            return false;
+        }
     }
 
     /** Nobody pings for a sleeping table, so a request first looks whether another server has woken it. */
