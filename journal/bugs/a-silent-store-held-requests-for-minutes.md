@@ -35,3 +35,5 @@ Its thread goes on when the mount is back, as after a client's time-out. Until t
 **Test.** `HttpServerTest.aSlowRequestIsAnsweredAfterTenSecondsOnlyIfTheStoresFolderHangs`.
 
 **What is left.** A data or upload folder is not pinged, since nothing tells which requests wait for it, and the others must go on. A reply that has begun is left to its client's time-out.
+
+**A change could follow its 503.** A tester of the fix for a hung mount kept its connection open after that error. A drop, a deletion or a `clean` then ran once the mount was back, however late. Such a request now counts as one whose client has gone. The test is `HttpServerTest.aRequestThatWasRefusedForAHangHasNoClientThoughItsConnectionStaysOpen`.

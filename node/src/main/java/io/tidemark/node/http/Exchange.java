@@ -159,10 +159,10 @@ public final class Exchange {
         return new Fields(Json.parse(bodyBytes()), List.of(known));
     }
 
-    /** False once the client is known to have closed its connection. What is left of the body is lost. */
+    /** False once the client is known to have closed its connection, or has had an error. What is left of the body is lost. */
     public boolean clientWaiting() {
         body.discardRest();
-        return ClientConnection.isOpen(request);
+        return !reply.wasPreempted() && ClientConnection.isOpen(request);
     }
 
     /** Whether the request came so long after its connection was opened that its client may have given up and gone on. */

@@ -67,6 +67,10 @@ final class ReplyBody extends OutputStream {
         }
     }
 
+    synchronized boolean wasPreempted() {
+        return preempted;
+    }
+
     /** For the route's changes to the status and the headers. */
     synchronized void edit(Runnable change) {
         if (!preempted) {

@@ -62,6 +62,7 @@ class HttpServerTest {
 
     private final Semaphore entered = new Semaphore(0);
     private final CompletableFuture<Boolean> release = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> clientWaited = new CompletableFuture<>();
     private final AtomicInteger errorsMade = new AtomicInteger();
     private final HttpServer server = new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -113,6 +114,11 @@ class HttpServerTest {
                 Route.json("POST", "/iceberg/tables/t/plan", Lane.CATALOG, _ -> hold()),
                 Route.json("POST", "/iceberg/tables/plan", Lane.CATALOG, exchange -> exchange.bodyBytes().length),
                 Route.json("POST", "/upload", Lane.COMMIT, _ -> hold()),
+                Route.json(
+                        "POST",
+                        "/change",
+                        Lane.COMMIT,
+                        exchange -> hold() && clientWaited.complete(exchange.clientWaiting())),
                 Route.of("GET", "/stream", Lane.SCAN, exchange -> {
                     exchange.reserveMemory(HeapAccount.LARGE_READS, MEMORY_BUDGET / 4);
                     entered.release();
@@ -503,6 +509,24 @@ class HttpServerTest {
         release.complete(true);
         assertThat(reply.join().statusCode()).isEqualTo(hangs ? 503 : 200);
         assertThat(post("/upload", "").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void aRequestThatWasRefusedForAHangHasNoClientThoughItsConnectionStaysOpen() throws Exception {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+            socket.getOutputStream()
+                    .write(("POST /change HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 0\r\n\r\n")
+                            .getBytes(StandardCharsets.US_ASCII));
+            entered.acquire();
+            for (int tick = 0; tick < 20; tick++) {
+                server.hungRequests().tick(() -> {}, _ -> {});
+            }
+            assertThat(errorsMade).hasValue(1);
+
+            release.complete(true);
+
+            assertThat(clientWaited.get(1, TimeUnit.MINUTES)).isFalse();
+        }
     }
 
     private static void assertUnavailable(Runnable call) {
