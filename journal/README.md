@@ -106,6 +106,8 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A listing beside a trim found no checkpoint](bugs/a-listing-beside-a-trim-found-no-checkpoint.md)
 - [A lost boundary hid a trim for a second](bugs/a-lost-boundary-hid-a-trim-for-a-second.md)
 - [A lost catalog freed its names](bugs/a-lost-catalog-freed-its-names.md)
+- [A drop hid a lost catalog entry](bugs/a-drop-hid-a-lost-catalog-entry.md)
+- [A late deletion got a garbled error](bugs/a-late-deletion-got-a-garbled-error.md)
 - [A lost first slot took its table's name for good](bugs/a-lost-first-slot-took-the-name.md)
 - [A lost slot was taken for the log's end](bugs/a-lost-slot-was-taken-for-the-end.md)
 - [A lost witness counted as none](bugs/a-lost-witness-counted-as-none.md)

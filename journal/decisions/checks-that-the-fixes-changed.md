@@ -50,29 +50,54 @@ Three more tests failed in the first full run, each for a change that was meant.
 
 ## Since a5d740c0
 
-*Unread* means that no model but its author has given a verdict. Tests that only gained cases, or follow a new signature, are left out.
+Tests that only gained cases, or follow a new signature, are left out.
 
 | Change | Verdict |
 | --- | --- |
 | The [failover check](../bugs/the-failover-check-built-only-once.md) sends `Tidemark-Request`, and draws its keys from a list | As strict |
-| The oracle allows one [marked hole](../bugs/minio-locks-a-slot-during-a-put.md) in the log | **Laxer**, as the design needs, and it never demands that a hole is filled. It has since been narrowed to stores that lock names, which nobody else has read. |
+| The oracle allows one [marked hole](../bugs/minio-locks-a-slot-during-a-put.md) in the log | **Laxer**, as the design needs, and it never demands that a hole is filled. It has since been narrowed to stores that lock names, which only tightens it. |
 | The judge places a commit in doubt at its event | Confirmed, as above |
-| The history check lost the outdated allowances above | Unread, since the second review made that change |
+| The history check lost the outdated allowances above | Stricter. Each edit takes an excuse away or adds a condition to one, and has a test, except that for `verify`. The new mark of an old release excuses nothing else. |
 | `judge/wipes.py` judges a refusal by [the parts of its own try](../bugs/the-judge-read-another-trys-parts.md) | Stricter |
 | `Retentions` and `Repairer` [excuse less](../bugs/a-repair-did-without-a-sound-spare.md) of what a repair expires | Stricter |
-| `RandomRun` lets the store lock names in about a quarter of the seeds | Unread |
+| `RandomRun` lets the store lock names in about a quarter of the seeds | It adds a fault, and only those seeds may have holes. No seed has both locked names and several stores. |
 | `ValuesFileTest` expects [a JSON number as a number](../bugs/a-json-number-passed-for-text.md) | Stricter |
 | `KeyTextsTest` expects the bytes of a key that is not UTF-8, where it expected an error | As strict, but the refusal that moved to `IndexLookup.findAlone` has no test. |
 | The history check's load sends `Tidemark-Request` when it adds a column to a reused name | It is the upgrade step, and changes no judge. |
 | `SuccessorsTest` | Its read is stricter. It is **slightly laxer** in that it repairs before the restart, and its cold cases let the give-up fail. |
-| `YieldingSchedulerTest` follows the changed scheduler | Unread |
-| `LocalClusterTest` expects [the normal priority](../bugs/a-worker-starved-on-a-busy-machine.md) for a worker's collector | Unread |
-| `ManyDeletesTest` lost its opt-out of the low priority, timed out, and has it back | Unread |
+| `YieldingSchedulerTest` follows the changed scheduler | As strict. It passes the old share of 0.75 and keeps its assertions, so it says nothing of the shares in use, 0.5 and 0.85. |
+| `LocalClusterTest` expects [the normal priority](../bugs/a-worker-starved-on-a-busy-machine.md) for a worker's collector | As strict, for a change that was meant. It checks three kinds of thread where it checked one. |
+| `ManyDeletesTest` lost its opt-out of the low priority, timed out, and has it back | The file is as it was at a5d740c0. The slow task is a known issue. |
 | `SeveralStoresTest` [hides an input](../bugs/an-added-column-kept-a-lost-file-lost.md) to keep a file lost, where it added a column | The same assertions, but no refusal is covered while all inputs can be read. |
 | `ProgressTest` and `TablesThatShareFilesTest` have their earlier cases back | It only adds cases. |
 | `DebtScanTest.aValueThatCannotBeRead*` expects [the rows of a lookup that cannot match that value](../bugs/an-unreadable-value-stopped-other-reads-and-deletions.md), where it expected an error | Stricter |
 | `PassingOverTest` demands that a fault [outlasts the retention](../bugs/a-waiting-read-cost-a-snapshot.md) also while a read waits, and one of `FollowMutations` follows the changed code | As strict on keeping snapshots. The bound of a minute for a waiting read is gone on purpose. |
-| The known bugs `caveats/23`, `iceberg/known-07`, `journey/70` and `journey/71` show narrower cases, as does `stores/70`, which was `stores/02` | Unread |
+| The known bugs `caveats/23`, `iceberg/known-07`, `journey/70` and `journey/71` show narrower cases, as does `stores/70`, which was `stores/02` | Confirmed. Each shows what is left after a fix, and none demands less. `caveats/23` accepts only one error, where it took any. `journey/71` has since been fixed. |
 | The known bug `journey/77` is deleted. It expected a row that omits a struct of nulls to commit. | No bug. The stored struct would become null, so the refusal is right. |
+
+## Since bd6330c8
+
+This covers the changed and removed lines of tests, judges and mutations up to 95d7216e.
+
+| Change | Verdict |
+| --- | --- |
+| The oracle allows several holes | **Laxer**, as the design needs. The limit of one was no promise. Each hole still needs its mark and a store that locks names, and the checks of reads are untouched. |
+| The mutation `every-hole` replaces `one-hole` | Confirmed, since the old rule is gone. Only one story catches it, and the boundary half of `mayHavePassed` has no mutation. |
+| A scripted test catches `removed-while-packed` | The patch is the same, and the test has its very case. It is no longer tried on seeds. |
+| `LostObjectsTest.aBoundaryThatIsLostAtOnceHidesNoTrim` | Stricter. It demands the right answer at once, where it expected an error first. |
+| `RepeatedRequestsTest` ends a build by an abort, where it waited for its outcome | As strict on the rule, which treats all finished builds alike. A ready index is not tried. |
+| `ChallengesTest` and `FollowTest` have one more value of a parameter | Stricter. The old cases run as before. |
+| `FollowedUpsertsTest`, `ReceiptArchiveTest`, `GiveUpTest` | As strict. They follow a moved helper or a new signature. |
+| The catalog of `FollowEnginesTest` [gives Spark a turn](../bugs/a-test-of-engines-starved-sparks-rewrite.md) | The same assertions. Flink's commits can now wait during Spark's later tries, but not during its first. |
+| The known bug `caveats/73` keeps the manifest's time | Confirmed. It shows what is left, and `FollowTest` has the case that was fixed. |
+| Ten scripts of known bugs are deleted with their fixes | Eight were run again as they stood at bd6330c8, and pass. `iceberg/81` and `iceberg/82` were not run. |
+
+## The promises since a5d740c0
+
+| Edit | Verdict |
+| --- | --- |
+| A damaged object never gives a wrong answer, with no exceptions named | Stronger. Both exceptions are now known issues, `operator/46` and `log/71`. |
+| A build's replaced pieces count towards its rate limit | Stronger on the limit. An erasure may wait 10 s for it, and its stated time is unchanged. |
+| "Some repeats need a header" replaces "with one exception" for late copies | The words are as strong, and more requests are guarded. But one guard is **laxer** than at bd6330c8: a [late setting that was never answered](../bugs/a-trim-refused-the-repeat-of-a-setting.md) passes after a trim. That mended a false refusal, and is now a known issue. |
 
 [Older allowances](promises-and-tests-that-gave-way.md) have their own table, and two of them are still too wide.
