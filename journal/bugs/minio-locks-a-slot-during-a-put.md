@@ -71,3 +71,16 @@ Reading until no copy is ahead would be simpler, but might never end under a bus
 **Cost.** Two more `HEAD`s for a reading that is overtaken twice, on stores other than AWS.
 
 **Tests.** `StalledPutTest.severalStallsInARowHoldNoCommitAndHideNoneFromAReader` and `aSuccessorGoesOnPastTwoStalls`. The oracle had refused a second hole, which was the old rule itself. It still demands each hole's mark and bytes, and judges every read.
+
+## Stalls that are left
+
+An outside test of that fix, with a proxy before MinIO, found four more. We have not tried to fix them, and each has a script in `known-bugs/`.
+
+| Script | What stalls | What happens | Cause |
+| --- | --- | --- | --- |
+| `stores/93` | A slot, and then its copy | Commits stop for 31 s. | Both names are locked, so nothing can decide the slot. |
+| `stores/96` | A draft, and 3 s later a slot whose server is lost | The table stops for 29 s. | `putDraft` writes no draft while the last is open, so the successor has no batch. |
+| `stores/94` | The draft and the slot of a build's plan | That locked step takes 1.3 to 2.8 s. | `SlotWriter` takes three times its wait of 300 ms for the draft as the limit of a stall, and looks only after 300, 900 and 2,100 ms. |
+| `stores/95` | A slot, 20 bytes before its end | A purge has not ended, or gets 503, after about 75 s. | MinIO does not end that put after 30 s, and the trim waits for its lock. The proxy keeps its connection open, so a lost machine may be dropped sooner. |
+
+So we had struck a second stalled put from the known issues too soon.

@@ -27,7 +27,7 @@ public class Steps {
     public static void main(String[] args) throws Exception {
         ObjectMapper json = new ObjectMapper();
         Map<String, String> properties = json.readValue(args[1], Map.class);
-        properties.put("uri", args[0] + "/iceberg");
+        properties.putIfAbsent("uri", args[0] + "/iceberg");
         RESTCatalog catalog = new RESTCatalog();
         catalog.setConf(new Configuration());
         catalog.initialize("tm", properties);

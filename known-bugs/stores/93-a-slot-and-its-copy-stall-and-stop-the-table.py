@@ -1,0 +1,25 @@
+"""On MinIO, the put of a slot stalls, and then that of its copy. The server stays up, and commits stop for 30 s.
+
+--control stalls only the first.
+"""
+
+import time
+
+from rig import CONTROL, run
+from rig.s3 import Minio
+from stalls import Stalls, fill
+
+
+def case(site):
+    stalls = Stalls()
+    node = site.node(s3=Minio(site).through(stalls))
+    fill(node)
+    part, start = node.part("t", {"id": [10]}), time.monotonic()
+    stalls.folders = ["slots/"] if CONTROL else ["slots/", "copies/0"]
+    node.commit("t", parts=[part])
+    took = time.monotonic() - start
+    assert not stalls.folders
+    return took < 8, f"expected the commit within 8 s, got {took:.1f}"
+
+
+run(case)
