@@ -16,6 +16,8 @@ import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,9 +39,11 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadataParser;
-import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.inmemory.InMemoryCatalog;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
 
 /** Has a node store each kind of object that outlasts a stop. */
@@ -50,6 +54,7 @@ final class StoredClusterMaker {
     private static final long CENTURY_SECONDS = Duration.ofDays(36_500).toSeconds();
     private static final String SMALL_UNITS = "--set page_files=2 --set receipts_per_run=4 --set checkpoint_slots=8"
             + " --set upkeep_millis=3600000 --set digest_millis=100";
+    private static final TableIdentifier SOURCE = TableIdentifier.of("db", "parcels");
     private static final Schema PARCELS = new Schema(
             List.of(required(1, "id", Types.LongType.get()), optional(2, "postcode", Types.StringType.get())),
             Set.of(1));
@@ -88,6 +93,69 @@ final class StoredClusterMaker {
                 .until(() -> !shell.ok("table show delta --json").json().hasNonNull("sequencer"));
         mapALargeFileAndBeginABuild();
         cluster.stopNode();
+    }
+
+    /** The few notes and witnesses that the stores of {@link #make} lack. */
+    void makeNotes() throws IOException, InterruptedException {
+        // A table that begins at level 5 needs no note on its first deletes.
+        start("--feature-level 4 --set upkeep_millis=3600000");
+        followAFileWithNoFieldIds();
+        cluster.stopNode();
+
+        start("--level-delay-seconds 1 --set upkeep_millis=3600000");
+        Site.eventually().until(() -> cluster.objects("main").contains("catalog/@level/5"));
+        shell.ok("index verify iceberg id");
+        shell.ok("table create dropped id:long");
+        shell.ok("write dropped - --format csv", "id\n1\n");
+        shell.ok("table drop dropped --yes");
+
+        shell.ok("table create settings id:long note:string --key id");
+        assertThat(refuseMissingColumnsWithNoHeader(url).statusCode()).isEqualTo(200);
+        shell.ok("table input settings --missing-columns null");
+        shell.ok("write settings - --format csv", "id,note\n1,first\n");
+        shell.ok("clean settings --purge");
+        cluster.stopNode();
+    }
+
+    static HttpResponse<String> refuseMissingColumnsWithNoHeader(String url) throws IOException, InterruptedException {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.send(
+                    HttpRequest.newBuilder(URI.create(url + "/v1/tables/settings/input"))
+                            .header("Content-Type", "application/json")
+                            .POST(BodyPublishers.ofString("{\"missing_columns\": \"refuse\"}"))
+                            .build(),
+                    BodyHandlers.ofString());
+        }
+    }
+
+    private void followAFileWithNoFieldIds() throws IOException {
+        Schema ids = new Schema(required(1, "id", Types.LongType.get()));
+        String key = "warehouse/db/parcels/data/plain.parquet";
+        byte[] file = PlainFile.of(1, 3);
+        lake.put(key, file);
+        try (InMemoryCatalog catalog = sourceCatalog()) {
+            Table source = catalog.buildTable(SOURCE, ids)
+                    .withProperty(
+                            TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(MappingUtil.create(ids)))
+                    .create();
+            source.newAppend()
+                    .appendFile(DataFiles.builder(PartitionSpec.unpartitioned())
+                            .withPath("s3://lake/" + key)
+                            .withFileSizeInBytes(file.length)
+                            .withRecordCount(3)
+                            .build())
+                    .commit();
+            publish(source, 1);
+        }
+        shell.ok("follow iceberg lake.db.parcels --retain 36500d");
+        shell.ok("index create iceberg id");
+    }
+
+    private static InMemoryCatalog sourceCatalog() {
+        InMemoryCatalog catalog = new InMemoryCatalog();
+        catalog.initialize("lake", Map.of("warehouse", "s3://lake/warehouse"));
+        catalog.createNamespace(SOURCE.namespace());
+        return catalog;
     }
 
     private void start(String options) throws IOException {
@@ -140,10 +208,8 @@ final class StoredClusterMaker {
     }
 
     private void followIceberg() throws IOException {
-        try (InMemoryCatalog catalog = new InMemoryCatalog()) {
-            catalog.initialize("lake", Map.of("warehouse", "s3://lake/warehouse"));
-            catalog.createNamespace(Namespace.of("db"));
-            Table source = catalog.createTable(TableIdentifier.of("db", "parcels"), PARCELS);
+        try (InMemoryCatalog catalog = sourceCatalog()) {
+            Table source = catalog.createTable(SOURCE, PARCELS);
             DataFile first = dataFile("first", LongStream.range(0, 1000).mapToObj(id -> new Object[] {id, "P" + id}));
             source.newAppend().appendFile(first).commit();
             publish(source, 1);
