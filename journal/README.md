@@ -496,6 +496,8 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [`--values-from` took the quotes of CSV for part of the values](bugs/values-from-took-csv-as-it-stood.md)
 - [Write dropped the values in a path](bugs/write-dropped-the-values-in-a-path.md)
 - [`write` refused a scan's JSON](bugs/write-refused-a-scans-json.md)
+- [An import was silent about files that it could not judge](bugs/an-import-was-silent-about-files-that-it-could-not-judge.md)
+- [Two dots after a link named another file](bugs/two-dots-after-a-link-named-another-file.md)
 
 ## Parquet and the formats of runs
 
@@ -622,6 +624,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The main store's listings went unprobed](bugs/the-main-stores-listings-went-unprobed.md)
 - [Throttling failed a build for good](bugs/throttling-failed-a-build.md)
 - [A node with wrong flags rewrote the layout](bugs/wrong-flags-rewrote-the-layout.md)
+- [A followed table stayed damaged by a lost vector](bugs/a-followed-table-stayed-damaged-by-a-lost-vector.md)
 
 ## Cleanup, retention and erasure
 
@@ -680,6 +683,8 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The status page kept old news](bugs/the-status-page-kept-old-news.md)
 - [A plain repair expired all history during throttling](bugs/throttling-expired-all-history.md)
 - [Values from JSON match nothing](bugs/values-from-json-match-nothing.md)
+- [A purge advised compacting a followed table](bugs/a-purge-advised-compacting-a-followed-table.md)
+- [`unerased` overlooked copies of slots](bugs/unerased-overlooked-copies-of-slots.md)
 
 ## Memory and scale
 
@@ -775,6 +780,8 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Two guards refused what had worked](bugs/two-guards-refused-too-much.md)
 - [Two sides of a partition fought over the panel](bugs/two-sides-fought-over-the-panel.md)
 - [Urgent upkeep ran at low priority](bugs/urgent-upkeep-ran-at-low-priority.md)
+- [A stopping node lost counts of reads](bugs/a-stopping-node-lost-counts-of-reads.md)
+- [An older worker could not read a deletion](bugs/an-older-worker-could-not-read-a-deletion.md)
 
 ## Tests, benchmarks and the code
 
@@ -820,3 +827,4 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The simulation took any pin for a build's cut](bugs/the-simulation-took-any-pin-for-a-cut.md)
 - [Two checks forbade the repair of a missing vector](bugs/two-checks-forbade-the-repair-of-a-missing-vector.md)
 - [What many seeds found](bugs/what-many-seeds-found.md)
+- [A test of engines starved Spark's rewrite](bugs/a-test-of-engines-starved-sparks-rewrite.md)
