@@ -34,3 +34,17 @@ The test showed a hole in the catalog. A file that it writes anew, as it does an
 **What cannot be guarded.** For a `MERGE`, Trino's `beginMerge` names only the columns that are updated, and the inserted rows come with their fillers. Our Flink connector only looks rows up: Flink writes through Iceberg's own sink, where none of our code runs.
 
 **The test** is `TrinoTest.aColumnThatAnInsertLeavesOutIsNotWipedAndANullThatItNamesIs`.
+
+## A copy beside a whole file
+
+An outside test of the connectors found two holes in that. PyIceberg's `add_files` wiped a value if one file was written anew for lacking a middle column, and another file had the column: only what all files lacked was noted. At feature level 4 one file was enough, since the server's own check got only the client's note.
+
+Now a field counts as filled in if any file that was written anew lacks it, and the server's check gets the same list as the sequencer.
+
+**The cost.** The note is for the whole commit, so a null that another of its files means in that field is refused too where it replaces a value. Separate commits avoid that. A copy with only its original's fields would be exact, but needs nested types pruned, and was not tried.
+
+**The test** is `AppendedValuesTest.aCopyWipesNoColumnThatOnlyItsOriginalLacks`, at levels 4 and 5.
+
+## A sorted copy
+
+The same outside test gave the property `tidemark.key` to a sorted table in another catalog. Trino's `INSERT` failed if it left out the sort column, which the narrowed schema lacked. Tidemark's tables are never sorted, so the plugin now leaves sorted ones to Trino. The test is `TrinoTest.anInsertMayLeaveOutTheSortColumnOfACopyThatKeptTheKeyProperty`.

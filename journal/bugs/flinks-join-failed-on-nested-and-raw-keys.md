@@ -30,3 +30,13 @@ The server takes any bytes for text. JSON shows all such bytes alike, so each su
 **The cost** is one more parameter in the HTTP API. A server of an earlier release passes it over, so the fault lasts until the servers are upgraded.
 
 **The test** is `FlinkLookupTest.textThatIsNotUtf8KeepsItsBytesAndMatchesOnlyThose`.
+
+## Servers of an earlier release
+
+An outside test of the connectors ran that fix against `461ac376`. Its U+FFFD never equalled a key that is not UTF-8, so the join missed the row with no error, where it had refused before.
+
+A reply that keeps the bytes now says so in the header `Tidemark-Exact-Text`. Without it, the connector fails if a batch has such a key and a row's key has U+FFFD. A field in the body would have changed its checksum, so that no reply could be resumed on a server of the other release.
+
+**The cost.** Until the servers are upgraded, such a key fails the job even if the index is on its column. A key with a real U+FFFD can still match other bytes there, since refusing it would stop joins that are right.
+
+**The test** is `IndexLookupTest`.

@@ -42,6 +42,7 @@ final class ResumingReply extends InputStream {
     private final CRC32C given = new CRC32C();
     private List<String> columns = List.of();
     private long position;
+    private boolean exactText;
     private volatile Reply reply;
     private InputStream rows;
     private volatile boolean closed;
@@ -56,6 +57,7 @@ final class ResumingReply extends InputStream {
                 reply.header("Tidemark-Instant").orElseThrow(() -> new IOException("the reply names no instant")));
         this.snapshotId = snapshotOf(reply);
         this.terms = reply.header(TERMS);
+        this.exactText = reply.header(MediaType.EXACT_HEADER).isPresent();
         this.columnCount = reply.header("Tidemark-Columns").map(Long::valueOf);
     }
 
@@ -73,6 +75,10 @@ final class ResumingReply extends InputStream {
 
     Optional<Long> snapshotId() {
         return snapshotId;
+    }
+
+    boolean hasExactText() {
+        return exactText;
     }
 
     Optional<List<String>> indexTerms() {
@@ -145,6 +151,7 @@ final class ResumingReply extends InputStream {
         return servers.send(call.apply(asked.pinnedAt(instant)), again -> {
             reply = again;
             rows = again.rows();
+            exactText &= again.header(MediaType.EXACT_HEADER).isPresent();
             return closed
                     || (snapshotOf(again).equals(snapshotId) && hasSameTerms(again) && skipGiven() == given.getValue());
         });

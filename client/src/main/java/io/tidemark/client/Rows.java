@@ -72,6 +72,11 @@ public final class Rows implements Iterable<Object[]>, AutoCloseable {
         return reply.indexTerms();
     }
 
+    /** For {@link Index#lookupExactText}: false once a server of an earlier release has answered, which gives U+FFFD all the same. */
+    public boolean hasExactText() {
+        return reply.hasExactText();
+    }
+
     /** The names and types of each row's values. */
     public List<Column> columns() {
         return Collections.unmodifiableList(columns);

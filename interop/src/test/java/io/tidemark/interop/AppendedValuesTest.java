@@ -1,9 +1,11 @@
 package io.tidemark.interop;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.format.schema.ColumnDefinition;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -11,6 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
@@ -35,6 +41,8 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another writer's file is appended, and read with no plan between the reader and the table's copy of it. */
 @Tag("slow")
@@ -99,6 +107,75 @@ class AppendedValuesTest extends WithJavaCatalog {
         }
     }
 
+    /** A file with no field ids that lacks a middle column is written anew, with every column. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void aCopyWipesNoColumnThatOnlyItsOriginalLacks(int level) throws IOException {
+        try (TestCluster held = new TestCluster(
+                        folder,
+                        "level" + level,
+                        options -> options.servers(1).nodeArguments(List.of("--feature-level=" + level)));
+                RESTCatalog client = StockClients.connect(held.url(0), Map.of())) {
+            held.client
+                    .createTable(
+                            "t",
+                            List.of(
+                                    new ColumnDefinition("id", "long", true),
+                                    new ColumnDefinition("a", "long", false),
+                                    new ColumnDefinition("b", "long", false)),
+                            List.of("id"),
+                            null)
+                    .writer()
+                    .write("first", List.<Object[]>of(new Object[] {1L, 7L, 7L}))
+                    .instantOrThrow();
+            LongConsumer appendBesideAWholeFile = id -> {
+                Table table = client.loadTable(identifier("t"));
+                table.newAppend()
+                        .appendFile(rowWithoutIds(table, id, "id", "b"))
+                        .appendFile(rowWithoutIds(table, 2, "id", "a", "b"))
+                        .commit();
+            };
+            assertThatThrownBy(() -> appendBesideAWholeFile.accept(1)).hasMessageContaining("lacks the columns [a]");
+            appendBesideAWholeFile.accept(3);
+            appendBesideAWholeFile.accept(3);
+            assertThat(held.scan("t"))
+                    .map(Object::toString)
+                    .containsExactlyInAnyOrder("[1, 7, 7]", "[2, 2, 2]", "[3, null, 3]");
+        }
+    }
+
+    private static DataFile rowWithoutIds(Table table, long value, String... columns) {
+        Path path = folder.resolve(UUID.randomUUID() + ".parquet");
+        MessageType message = MessageTypeParser.parseMessageType(Stream.of(columns)
+                .map(column -> "required int64 " + column + ";")
+                .collect(Collectors.joining(" ", "message m { ", " }")));
+        String location =
+                table.locationProvider().newDataLocation(path.getFileName().toString());
+        try {
+            try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(path))
+                    .withType(message)
+                    .build()) {
+                SimpleGroup row = new SimpleGroup(message);
+                Stream.of(columns).forEach(column -> row.add(column, value));
+                writer.write(row);
+            }
+            return uploaded(table, path, location, 1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static DataFile uploaded(Table table, Path path, String location, int rows) throws IOException {
+        try (var out = table.io().newOutputFile(location).create()) {
+            Files.copy(path, out);
+        }
+        return DataFiles.builder(table.spec())
+                .withPath(location)
+                .withFileSizeInBytes(Files.size(path))
+                .withRecordCount(rows)
+                .build();
+    }
+
     private static long rowsOf(String name, Expression filter) throws IOException {
         try (RESTCatalog streams = StockClients.connect(cluster.url(0), Map.of("warehouse", "streams"));
                 var rows = IcebergGenerics.read(streams.loadTable(identifier(name)))
@@ -132,15 +209,8 @@ class AppendedValuesTest extends WithJavaCatalog {
             }
         }
         String location = table.locationProvider().newDataLocation("a.parquet");
-        try (var out = table.io().newOutputFile(location).create()) {
-            Files.copy(path, out);
-        }
         table.newAppend()
-                .appendFile(DataFiles.builder(table.spec())
-                        .withPath(location)
-                        .withFileSizeInBytes(Files.size(path))
-                        .withRecordCount(values.size())
-                        .build())
+                .appendFile(uploaded(table, path, location, values.size()))
                 .commit();
         return path;
     }

@@ -389,6 +389,17 @@ class TrinoTest {
     }
 
     @Test
+    void anInsertMayLeaveOutTheSortColumnOfACopyThatKeptTheKeyProperty() {
+        trino.sql("CREATE TABLE stock.db.sorted_copy (id bigint, n bigint) WITH (sorted_by = ARRAY['n'])");
+        writers.loadTable(TableIdentifier.of("db", "sorted_copy"))
+                .updateProperties()
+                .set("tidemark.key", "id")
+                .commit();
+        rows("INSERT INTO $T (id) VALUES (1)", "indexed.db.sorted_copy");
+        assertThat(rows("SELECT * FROM $T", "stock.db.sorted_copy")).hasToString("[[1, null]]");
+    }
+
+    @Test
     void removingOrphansSparesACommittedFileThatHasAStandIn() {
         trino.sql("CREATE TABLE own.default.charges AS SELECT i id, round((i - 5000) * 1.37e0 - 0.001e0, 2) difference"
                 + " FROM TABLE(sequence(1, 10000)) AS numbers(i)");

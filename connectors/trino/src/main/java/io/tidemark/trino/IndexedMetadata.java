@@ -119,7 +119,8 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
     public Optional<ConnectorTableLayout> getInsertLayout(ConnectorSession session, ConnectorTableHandle table) {
         Optional<ConnectorTableLayout> layout = super.getInsertLayout(session, table);
         targetOfPartialInserts = Optional.of((IcebergTableHandle) table)
-                .filter(target -> layout.isEmpty() && PartialInserts.suit(target))
+                .filter(target -> layout.isEmpty()
+                        && PartialInserts.suit(target, () -> LoadedTables.of(transaction, session, target)))
                 .map(IcebergTableHandle::getSchemaTableName);
         return layout;
     }

@@ -8,9 +8,11 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnHandle;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.types.Types;
 
 /**
@@ -20,9 +22,10 @@ import org.apache.iceberg.types.Types;
 final class PartialInserts {
     private PartialInserts() {}
 
-    /** A copy in another catalog may have the property too, and defaults that Trino must fill in. */
-    static boolean suit(IcebergTableHandle table) {
+    /** A copy in another catalog may have the property too, and a sort order or defaults that need every column. */
+    static boolean suit(IcebergTableHandle table, Supplier<Table> loaded) {
         return table.getStorageProperties().containsKey("tidemark.key")
+                && loaded.get().sortOrder().isUnsorted()
                 && SchemaParser.fromJson(table.getTableSchemaJson()).columns().stream()
                         .allMatch(column ->
                                 column.initialDefaultLiteral() == null && column.writeDefaultLiteral() == null);

@@ -26,6 +26,9 @@ public enum MediaType {
     /** Asks for rows that keep the bytes of text which is not UTF-8. Earlier releases pass the parameter over. */
     public static final String EXACT_JSON = "application/json;exact-text=true";
 
+    /** The header by which a reply says that it is {@link #EXACT_JSON}. */
+    public static final String EXACT_HEADER = "Tidemark-Exact-Text";
+
     private final List<String> names;
 
     MediaType(String... names) {

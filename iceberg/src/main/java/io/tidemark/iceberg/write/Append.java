@@ -49,8 +49,11 @@ final class Append {
     private static final int PARALLEL_READS = 16;
     private static final List<String> WITH_DELETES = Arrays.asList(DataOperations.OVERWRITE, DataOperations.DELETE);
 
-    /** The data files as they will be committed, and the commit of them on any terms. */
-    record Prepared(List<ParquetSource> files, BiFunction<SnapshotTerms, @Nullable Long, Commit> commit) {}
+    /** The data files as they will be committed, the ids of the fields with fillers, and the commit of them on any terms. */
+    record Prepared(
+            List<ParquetSource> files,
+            List<Integer> leftOut,
+            BiFunction<SnapshotTerms, @Nullable Long, Commit> commit) {}
 
     private final List<org.apache.iceberg.Snapshot> snapshots;
     private final AppendSummary summary;
@@ -276,6 +279,7 @@ final class Append {
                 .toList();
         return new Prepared(
                 kept,
+                leftOut,
                 (terms, keysUnwrittenSince) -> new Commit(
                         requestId(),
                         parts,
@@ -286,7 +290,7 @@ final class Append {
     }
 
     /** The ids of the fields that the engine filled with nulls. */
-    List<Integer> leftOut() {
+    private List<Integer> leftOut() {
         return AppendSummary.notedOmissions(snapshots)
                 .filter(id -> id <= Integer.MAX_VALUE)
                 .map(Long::intValue)

@@ -15,7 +15,6 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Upload;
 import io.tidemark.timeline.state.TableHeader;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -42,19 +41,19 @@ record OwnCopies(Storage context, TableHeader table, boolean deletesAfter503) {
         return context.scheduler().map(files, PARALLEL_COPIES, file -> atRisk(file) ? copyOf(file) : file);
     }
 
-    /** The fields that all of a keyed table's new files lack, if a copy that was written anew has nulls in their place. */
+    /** The fields that any of a keyed table's new files lacks, if its copy was written anew and has nulls in their place. */
     List<Column> filledIn(List<ParquetSource> files, List<ParquetSource> copies) {
-        if (!table.schema().keyed()
-                || IntStream.range(0, files.size())
-                        .allMatch(i ->
-                                files.get(i).footerChecksum() == copies.get(i).footerChecksum())) {
+        if (!table.schema().keyed()) {
             return List.of();
         }
-        List<Column> lacked = new ArrayList<>(lackedBy(files.getFirst()));
-        for (int i = 1; i < files.size() && !lacked.isEmpty(); i++) {
-            lacked.retainAll(lackedBy(files.get(i)));
-        }
-        return lacked;
+        List<ParquetSource> rewritten = IntStream.range(0, files.size())
+                .filter(i -> files.get(i).footerChecksum() != copies.get(i).footerChecksum())
+                .mapToObj(files::get)
+                .toList();
+        return context.scheduler().map(rewritten, PARALLEL_COPIES, this::lackedBy).stream()
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
     }
 
     private List<Column> lackedBy(ParquetSource file) {

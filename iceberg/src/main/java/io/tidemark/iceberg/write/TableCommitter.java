@@ -196,7 +196,7 @@ public final class TableCommitter {
             Append.Prepared prepared = append.prepare(context, state.header(), state.spec(), files, sender);
             if (files.deletes().isEmpty()) {
                 new ReplacedValues(state, server.reader(state))
-                        .requireNoneLostByAddedFiles(prepared.files(), append.leftOut());
+                        .requireNoneLostByAddedFiles(prepared.files(), prepared.leftOut());
             }
             if (append.rivals(state, files, sender).orElse(null) instanceof WritesSince rivals) {
                 commitUnlessKeysWritten(state, rivals, prepared, terms, sender.caller());

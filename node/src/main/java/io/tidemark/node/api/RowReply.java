@@ -51,6 +51,9 @@ final class RowReply {
     void send(Answer answer, boolean lookup, boolean explain) throws IOException {
         exchange.setHeader(INSTANT_HEADER, Long.toString(answer.instant()));
         exchange.setHeader("Tidemark-Columns", Integer.toString(answer.columns().size()));
+        if (exact) {
+            exchange.setHeader(MediaType.EXACT_HEADER, "true");
+        }
         answer.whenStuckOnALargeRow(exchange::cutIfStalled);
         OutputStream stream = exchange.stream(format.contentType());
         RowOutput output = exact
