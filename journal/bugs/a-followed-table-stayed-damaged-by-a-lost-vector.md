@@ -10,3 +10,15 @@ With no retirement it still takes a `repair`. The earlier snapshots of those fil
 **Cost.** None for a sound table.
 
 **Test.** `MendedFollowerTest.aVectorThatHasLostBothCopiesIsReadFromTheSourceAgain`. Both of its cases failed before.
+
+## Three faults of that fix
+
+An outside test of the fix found them. None was released.
+
+- **A touched file with a digest made every repair fail.** The retake read that file before the repair had accepted it. Now a retake that fails is tried again after the files have been accepted, and only that try fails the repair.
+- **A failed retake stayed wanted.** It ran after the operator had restored the vector, and sound snapshots expired. Now a request ends with its call. Each caller has its own, and learns whether it was carried out.
+- **A touched file with no digest made every repair fail.** Its retake came first and needed the lost vector. Now one retake has both kinds of file.
+
+**Tests.** `FollowTest.oneRepairMendsALostVectorAndATouchedFile` and `aFailedRepairExpiresNothingOnceTheVectorIsRestored`.
+
+The test above waits for a vector in the main store. Its file had one row, and so only ever got one vector, and the test never ended if that went to the other store. Its rows are now in one file.

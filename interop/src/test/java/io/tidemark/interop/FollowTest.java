@@ -26,9 +26,12 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
@@ -803,7 +806,7 @@ class FollowTest {
         if (!neededFirst) {
             buildIndexes();
         }
-        Path path = Path.of(large.location().replaceFirst("^file:(//)?", ""));
+        Path path = pathOf(large.location());
         Files.move(Files.copy(path, path.resolveSibling("backup")), path, StandardCopyOption.REPLACE_EXISTING);
         if (neededFirst) {
             upsert(large, 2);
@@ -814,6 +817,108 @@ class FollowTest {
             buildIndexes();
         }
         check();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, false", "5, true", "20000, false"})
+    void oneRepairMendsALostVectorAndATouchedFile(int rows, boolean onlyHistoryNeedsIt) throws Exception {
+        create(2);
+        DataFile harmed = append(0, 5, "north");
+        cluster.client.follow(name, "rest", "db." + name, null);
+        source.newRowDelta()
+                .addDeletes(files.positionDeletes(Map.of(harmed, List.of(1))))
+                .commit();
+        cluster.scan(name);
+        List<Path> vectors = vectors();
+        if (onlyHistoryNeedsIt) {
+            source.newDelete().deleteFile(harmed).commit();
+        }
+        // Only a small file gets its digest at once.
+        DataFile touched = files.data(IntStream.range(10, 10 + rows)
+                .mapToObj(id -> new Object[] {
+                    id,
+                    UUID.nameUUIDFromBytes(new byte[] {(byte) id, (byte) (id >> 8)})
+                            .toString(),
+                    "south"
+                })
+                .toList());
+        source.newAppend().appendFile(touched).commit();
+        source.newRowDelta()
+                .addDeletes(files.equalityDeletes(touched, List.of("id"), List.<Object[]>of(new Object[] {12})))
+                .commit();
+        cluster.scan(name);
+        Files.setLastModifiedTime(pathOf(touched.location()), FileTime.from(Instant.EPOCH));
+        loseWhileDown(vectors);
+
+        cluster.client.table(name).upkeep().repair();
+
+        assertThat(cluster.scan(name).stream().map(List::getFirst).sorted())
+                .isEqualTo(expected(IcebergGenerics.read(source)).stream()
+                        .map(List::getFirst)
+                        .sorted()
+                        .toList());
+    }
+
+    @Test
+    void aFailedRepairExpiresNothingOnceTheVectorIsRestored() throws Exception {
+        create(2);
+        DataFile file = append(0, 5, "north");
+        cluster.client.follow(name, "rest", "db." + name, null);
+        long first = current();
+        DeleteFile deletes = files.equalityDeletes(file, List.of("id"), List.<Object[]>of(new Object[] {1}));
+        source.newRowDelta().addDeletes(deletes).commit();
+        assertThat(cluster.scan(name)).hasSize(4);
+        Map<Path, byte[]> away = new HashMap<>();
+        for (Path path : Stream.concat(vectors().stream(), Stream.of(pathOf(deletes.location())))
+                .toList()) {
+            away.put(path, Files.readAllBytes(path));
+        }
+        loseWhileDown(List.copyOf(away.keySet()));
+        assertFails(
+                ErrorCode.NOT_READY,
+                "cannot catch up",
+                () -> cluster.client.table(name).upkeep().repair());
+
+        for (Map.Entry<Path, byte[]> lost : away.entrySet()) {
+            Files.write(lost.getKey(), lost.getValue());
+        }
+        cluster.client.table(name).upkeep().repair();
+
+        assertThat(cluster.scan(name, Read.latest().atSnapshot(first))).hasSize(5);
+    }
+
+    /** Those of dropped tables too. */
+    private static List<Path> vectors() throws IOException {
+        List<Path> vectors = new ArrayList<>();
+        Files.walkFileTree(folder.resolve("cluster/store"), new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
+                if (path.getFileName().toString().contains(".vectors")) {
+                    vectors.add(path);
+                }
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path path, IOException removedMeanwhile) {
+                return FileVisitResult.CONTINUE;
+            }
+        });
+        assertThat(vectors).isNotEmpty();
+        return vectors;
+    }
+
+    /** So that no cache has them. */
+    private static void loseWhileDown(List<Path> paths) throws IOException {
+        cluster.nodes.nodes().forEach(node -> cluster.nodes.kill(node.name()));
+        for (Path path : paths) {
+            Files.deleteIfExists(path);
+        }
+        cluster.nodes.nodes().forEach(node -> cluster.nodes.restart(node.name()));
+    }
+
+    private static Path pathOf(String location) {
+        return Path.of(location.replaceFirst("^file:(//)?", ""));
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.tidemark.engine.repair.LostReceipts;
 import io.tidemark.engine.repair.RewrittenFiles;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,8 @@ public record Repair(
                 new GiveUp(leader.term(), trust).of(giveUp);
             }
             boolean stuck = !trust && leader.term().state().following() != null && !catchesUp(leader);
-            List<DamagedObjectException> left = new LivenessRepair(leader.term()).mend(leader.follower()::retake);
+            LivenessRepair liveness = new LivenessRepair(leader.term());
+            List<DamagedObjectException> left = liveness.mend(fileIds -> retakes(leader, fileIds));
             leader.jobs().separateTwins(Effort.REQUESTED);
             repair.accept(
                     trust,
@@ -54,6 +56,12 @@ public record Repair(
                     vouched,
                     left.stream().map(DamagedObjectException::location).collect(Collectors.toSet()),
                     leader.jobs()::whileFolded);
+            if (!left.isEmpty() && leader.term().state().following() != null) {
+                left = liveness.mend(fileIds -> {
+                    leader.follower().retake(fileIds);
+                    return true;
+                });
+            }
             LivenessRepair.requireNone(left);
             if (stuck) {
                 leader.follower().retakeChangedFiles(timeout().dividedBy(2));
@@ -72,6 +80,19 @@ public record Repair(
             return true;
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.NOT_READY) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    /** A retake may need such a file too. The try after the files have been accepted reports what stays wrong. */
+    private static boolean retakes(Leadership leader, Set<Long> fileIds) {
+        try {
+            leader.follower().retake(fileIds);
+            return true;
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.NOT_READY && e.code() != ErrorCode.REFUSED) {
                 throw e;
             }
             return false;

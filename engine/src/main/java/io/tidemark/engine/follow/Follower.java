@@ -22,19 +22,21 @@ import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -82,6 +84,8 @@ public final class Follower {
     /** @param whole false while the table lacks its first deletes */
     private record Reached(SourceHead head, boolean whole) {}
 
+    private record Retake(Set<Long> fileIds, AtomicBoolean done) {}
+
     private final Term term;
     private final SharedRuns<Reached> runs;
     private final SourceChecks checks;
@@ -100,7 +104,7 @@ public final class Follower {
     private volatile long progressNanos;
     private volatile long caughtUpNanos;
     private final AtomicInteger retakesWanted = new AtomicInteger();
-    private final AtomicReference<@Nullable Set<Long>> withLostDeletes = new AtomicReference<>();
+    private final Queue<Retake> withLostDeletes = new ConcurrentLinkedQueue<>();
     private volatile boolean firstDeletesWanted;
 
     /** A repair or a first waiting read may change the outcome of a try that got stuck. */
@@ -416,9 +420,19 @@ public final class Follower {
 
     /** Takes in afresh the files whose dead rows are no longer known. All earlier snapshots expire. */
     public void retake(Set<Long> fileIds) {
-        withLostDeletes.set(fileIds);
+        Retake retake = new Retake(fileIds, new AtomicBoolean());
+        withLostDeletes.add(retake);
         retryAtOnce.set(true);
-        term.scheduler().await(runs.next());
+        try {
+            term.scheduler().await(runs.next());
+        } finally {
+            // After a failure the lost object may be restored, and then nothing needs to expire.
+            withLostDeletes.remove(retake);
+            retryAtOnce.set(true);
+        }
+        if (!retake.done.get()) {
+            throw ErrorCode.NOT_READY.error(behind("it has yet to apply its source's first deletes"));
+        }
     }
 
     /** A verification has found that this instant differs from the source. */
@@ -600,19 +614,11 @@ public final class Follower {
             }
         }
         // First, since a later snapshot's deletes may need a read of those files.
-        int retakes = retakesWanted.get();
-        if (retakes > 0) {
-            mirror.retakeChangedFiles(head);
-            retakesWanted.addAndGet(-retakes);
-        }
+        retakeWhatIsWanted(mirror, head);
         if (Following.lacksDeletes(term.state())) {
             mirror.applyFirstDeletes(head);
         }
         noteSoundFirstDeletes();
-        if (withLostDeletes.get() instanceof Set<Long> ids) {
-            mirror.retake(head, ids);
-            withLostDeletes.compareAndSet(ids, null);
-        }
         mirror.reach(head);
         if (!following().spelled() && isAtLevel4(term.state())) {
             mirror.learnSpellings(head);
@@ -624,6 +630,20 @@ public final class Follower {
         }
         outdated.expire();
         reusedNames.settle(head);
+    }
+
+    /** In one step, since a retake reads the other files and their vectors. */
+    private void retakeWhatIsWanted(Mirror mirror, SourceHead head) {
+        int retakes = retakesWanted.get();
+        List<Retake> lost =
+                withLostDeletes.stream().filter(retake -> !retake.done.get()).toList();
+        Set<Long> fileIds = new HashSet<>(retakes > 0 ? mirror.changedFiles() : Set.of());
+        lost.forEach(retake -> fileIds.addAll(retake.fileIds));
+        if (!fileIds.isEmpty() || !lost.isEmpty()) {
+            mirror.retake(head, fileIds);
+        }
+        retakesWanted.addAndGet(-retakes);
+        lost.forEach(retake -> retake.done.set(true));
     }
 
     /** A table gets its first deletes once, and an earlier release lost only those that it logged. */

@@ -245,15 +245,13 @@ final class Mirror {
         return withTodaysTypes(head, pending);
     }
 
-    void retakeChangedFiles(SourceHead head) {
+    /** The ids of the live files that were restored or touched, and have no digest. */
+    Set<Long> changedFiles() {
         StaleFiles stale = new StaleFiles(term.node(), term.state());
-        Set<Long> changed = live().gather(Gatherers.windowFixed(FILES_LOOKED_AT_AT_ONCE))
+        return live().gather(Gatherers.windowFixed(FILES_LOOKED_AT_AT_ONCE))
                 .flatMap(some -> stale.unproven(some).stream())
                 .map(LiveFiles.Entry::id)
                 .collect(Collectors.toSet());
-        if (!changed.isEmpty()) {
-            retake(head, changed);
-        }
     }
 
     /**

@@ -117,7 +117,10 @@ public final class AbsentStores {
         // The copy that the retired store did not have may be gone as well.
         Set<String> lost = new TwinRepair(term).mend(term.state(), Set.copyOf(harmed));
         if (!lost.isEmpty() && term.state().following() != null) {
-            new LivenessRepair(term).remake(lost::contains, retake);
+            new LivenessRepair(term).remake(lost::contains, fileIds -> {
+                retake.accept(fileIds);
+                return true;
+            });
         }
     }
 

@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,9 +32,9 @@ public record LivenessRepair(Term term) {
     /**
      * Returns the damage that is left.
      *
-     * @param retake has a followed table take the files with these ids in afresh
+     * @param retake has a followed table take the files with these ids in afresh, and tells whether it did
      */
-    public List<DamagedObjectException> mend(Consumer<Set<Long>> retake) {
+    public List<DamagedObjectException> mend(Predicate<Set<Long>> retake) {
         List<DamagedObjectException> left = remake(_ -> true, retake);
         new TwinRepair(term)
                 .mendAllBut(left.stream().map(DamagedObjectException::location).collect(Collectors.toSet()));
@@ -43,7 +42,7 @@ public record LivenessRepair(Term term) {
     }
 
     /** The same for some objects, with no look at the second copies of the others. */
-    List<DamagedObjectException> remake(Predicate<String> chosen, Consumer<Set<Long>> retake) {
+    List<DamagedObjectException> remake(Predicate<String> chosen, Predicate<Set<Long>> retake) {
         TableState state = term.confirmedState();
         List<DamagedObjectException> damaged = new ArrayList<>();
         List<DamagedObjectException> otherCopies = new ArrayList<>();
@@ -64,8 +63,7 @@ public record LivenessRepair(Term term) {
             try {
                 if (state.following() == null) {
                     deletes.remakeVectors();
-                } else {
-                    retake.accept(deletes.harmedFiles(term.state()));
+                } else if (retake.test(deletes.harmedFiles(term.state()))) {
                     deletes.dropShards();
                 }
             } catch (DamagedObjectException other) {

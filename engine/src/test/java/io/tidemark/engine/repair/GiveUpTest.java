@@ -79,9 +79,8 @@ class GiveUpTest {
         byte[] bytes = store.get(keys);
         store.delete(List.of(keys));
         afterMiss = () -> store.putIfAbsent(keys, bytes);
-        Command mend = leader -> new LivenessRepair(leader.term())
-                .mend(leader.follower()::retake)
-                .size();
+        Command mend =
+                leader -> new LivenessRepair(leader.term()).mend(_ -> false).size();
 
         assertThat(server.execute("t", mend)).isZero();
     }

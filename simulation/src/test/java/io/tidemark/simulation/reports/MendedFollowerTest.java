@@ -62,7 +62,7 @@ class MendedFollowerTest {
                     cluster.source(),
                     cluster.world(),
                     () -> LongStream.range(0, 64)
-                            .mapToObj(i -> Story.row("id" + i, i))
+                            .mapToObj(i -> Story.row("id" + i, 0L))
                             .toList());
             writer.appendForNow();
             cluster.oracle().follow(cluster.source());
