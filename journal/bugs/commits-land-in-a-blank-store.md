@@ -41,5 +41,6 @@ One listing could show the new slot beside the one before it, in one round trip.
 **Cost** (counted, not timed). On such a store a commit takes three more requests in turn, one of which runs beside the copy's put on MinIO. A locked step takes up to two more, and a read that finds new slots one more. AWS and folders pay nothing.
 
 **Left** (by reading). A reader that finds no new slot in the empty bucket, and then the claim in the right one, is stale for that read. One that finds a copy there calls the log `damaged`. The first slot and the catalog entry of a new table are not read back.
+A script led a reader's requests to the empty bucket from its look for a slot until its look for the claim. None of its reads was stale, also with the sequencer frozen. In a trace the reader read the log's end again after the claim, and we did not find out why.
 
 **Tests.** Three more in `BlankStoreTest`, with the mutations `slot-after-claim`, `read-after-claim` and `part-after-claim`. Random seeds take these paths where they have several stores that lock names.

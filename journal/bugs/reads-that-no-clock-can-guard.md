@@ -20,7 +20,7 @@ In the last, the rows are the true ones of that instant, since no later table of
 
 **The suspended panel.** With the panel vouching for no fresh read, `caveats/71` gave no stale answer in 50 reads. That takes four lines out of `LogEnd.isVouchedFor`. But every fresh read on S3 then takes two round trips to the store, and all six cases of `PanelTest` that count a lookup's requests failed. So a fix exists, and it ends the promise that such a read asks the panel and not the store. The table shows that none keeps both.
 
-**The lost record.** After each fence, a server told every other server, and waited 1.5 s unless all had answered. A failover always has one that does not. Six scripted cases of a failover's time then failed, in `StalledPutTest` and `CutOffSequencerTest`. The stale read itself has not been reproduced, so we did not see that this ends it.
+**The lost record.** After each fence, a server told every other server, and waited 1.5 s unless all had answered. A failover always has one that does not. Six scripted cases of a failover's time then failed, in `StalledPutTest` and `CutOffSequencerTest`. The stale read itself has not been reproduced, so we did not see that this ends it. A script froze a cut-off server while the others seated a panel, and deleted the records at its takeover. In three runs it had found and dissolved the panel on waking, before that, and no read was stale.
 
 One design might keep both, and was not built. A panel would vouch only once its record had stood for some seconds, and a server would look for a new record more often than that. No panel could then begin to vouch and be lost between two looks. But every server would poll the store, also while idle, and each change of the panel would send reads to the store for those seconds.
 
