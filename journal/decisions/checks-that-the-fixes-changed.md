@@ -91,6 +91,7 @@ This covers the changed and removed lines of tests, judges and mutations up to 9
 | The catalog of `FollowEnginesTest` [gives Spark a turn](../bugs/a-test-of-engines-starved-sparks-rewrite.md) | The same assertions. Flink's commits can now wait during Spark's later tries, but not during its first. |
 | The known bug `caveats/73` keeps the manifest's time | Confirmed. It shows what is left, and `FollowTest` has the case that was fixed. |
 | Ten scripts of known bugs are deleted with their fixes | Eight were run again as they stood at bd6330c8, and pass. `iceberg/81` and `iceberg/82` were not run. |
+| `MendedFollowerTest` puts its 64 rows in one file, since its set-up could loop for ever on a file of one row | The same seed and assertions. It was not seen to fail in this form. |
 
 ## The promises since a5d740c0
 

@@ -17,10 +17,14 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An analyst: scans, lookups and verification, at any instant, in pages, and sometimes slowly. */
 final class Reader {
+    private static final Pattern EXPIRED_INSTANT = Pattern.compile("Instant ([0-9]+) has expired");
+
     private final Client client;
     private final World world;
     private final Dice dice;
@@ -54,7 +58,7 @@ final class Reader {
                 read(state, index, dice.chance(0.15) ? options.withLimit(dice.between(2, 20)) : options);
             }
         } catch (TidemarkException e) {
-            if (!isTrue(e, floor, index, options.at() instanceof Long at ? at : floor)) {
+            if (!isTrue(e, floor, index, options.at() instanceof Long at ? at : instantOfLatest(e, floor))) {
                 throw e;
             }
         }
@@ -79,7 +83,7 @@ final class Reader {
         try {
             count(Question.of(state.schema(), index, new Condition.Range(null, null)), ReadOptions.LATEST);
         } catch (TidemarkException e) {
-            if (!isTrue(e, floor, index, floor)) {
+            if (!isTrue(e, floor, index, instantOfLatest(e, floor))) {
                 throw e;
             }
         }
@@ -103,6 +107,12 @@ final class Reader {
                     RarePath.LOOKUP_COVERED);
             world.reachIf(reply.stats().filesScanned() > 0, RarePath.LOOKUP_READ_DEBT);
         }
+    }
+
+    /** Such a read may have begun after its floor, at a snapshot that is lost while those before it stay. */
+    private static long instantOfLatest(TidemarkException error, long floor) {
+        Matcher expired = EXPIRED_INSTANT.matcher(error.getMessage());
+        return expired.lookingAt() ? Math.max(floor, Long.parseLong(expired.group(1))) : floor;
     }
 
     private boolean isTrue(TidemarkException error, long floor, @Nullable Index index, long at) {
