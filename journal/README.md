@@ -1,6 +1,6 @@
 # The journal
 
-`decisions/` has one entry for each design decision, with the options that lost and their numbers. `bugs/` has the bugs, how they were found and what was wrong. `runs/` has the output of benchmarks, such as [what the fixes for lost data cost](runs/what-the-fixes-for-lost-data-cost.md), [those for crashes](runs/what-the-fixes-for-crashes-cost.md), [what drafts of slots cost](runs/what-drafts-of-slots-cost.md) and [commit p99 in six set-ups](runs/commit-p99-in-six-set-ups.md).
+`decisions/` has one entry for each design decision, with the options that lost and their numbers. `bugs/` has the bugs, how they were found and what was wrong. `runs/` has the output of benchmarks, such as [what the fixes for lost data cost](runs/what-the-fixes-for-lost-data-cost.md), [those for crashes](runs/what-the-fixes-for-crashes-cost.md), [what drafts of slots cost](runs/what-drafts-of-slots-cost.md), [what the whole round cost](runs/what-the-round-of-fixes-cost.md) and [commit p99 in six set-ups](runs/commit-p99-in-six-set-ups.md).
 An entry tells of its own time, and [the manual](../README.md#documentation) of today. The subjects below are model-labelled.
 
 - [Building an index](#building-an-index)
@@ -824,6 +824,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The judge misplaced a commit in doubt](bugs/the-judge-misplaced-a-commit-in-doubt.md)
 - [The judge held a refusal against another try's parts](bugs/the-judge-read-another-trys-parts.md)
 - [The simulation forgot what a repair expires](bugs/the-simulation-forgot-what-a-repair-expires.md)
+- [The simulation misplaced a read of the latest instant](bugs/the-simulation-misplaced-a-read-of-the-latest.md)
 - [The simulation took any pin for a build's cut](bugs/the-simulation-took-any-pin-for-a-cut.md)
 - [Two checks forbade the repair of a missing vector](bugs/two-checks-forbade-the-repair-of-a-missing-vector.md)
 - [What many seeds found](bugs/what-many-seeds-found.md)
