@@ -81,12 +81,12 @@ public record Index(
 
     /** The rows whose entries are durably sorted. Files that expire during the build count once the backfill ends. */
     public long rowsDone() {
-        return backfill.finished() ? rowsTotal() : backfill.rowsSorted();
+        return backfill.finished() ? rowsTotal() : Math.min(backfill.rowsSorted(), rowsTotal());
     }
 
     /** The sorted rows that are also merged into their final shards. Each element of a list counts as one, up to that number. */
     public long rowsMerged() {
-        return backfill.finished() ? rowsTotal() : Math.min(backfill.rowsMerged(), backfill.rowsSorted());
+        return backfill.finished() ? rowsTotal() : Math.min(backfill.rowsMerged(), rowsDone());
     }
 
     public Index with(Coverage changed) {
