@@ -659,6 +659,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A purge missed a killed writer's file](bugs/a-purge-missed-a-killed-writers-file.md)
 - [A purge missed a plan's copy from a lost history](bugs/a-purge-missed-a-lost-historys-copy.md)
 - [A purge sets a build's progress back](bugs/a-purge-sets-a-builds-progress-back.md)
+- [A build's progress passed its total, and then fell](bugs/a-builds-progress-passed-its-total.md)
 - [A restart made instants young again](bugs/a-restart-made-instants-young-again.md)
 - [A resting table kept its old versions](bugs/a-resting-table-kept-old-versions.md)
 - [A resumed deletion has no author](bugs/a-resumed-deletion-has-no-author.md)
@@ -825,6 +826,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The judge held a refusal against another try's parts](bugs/the-judge-read-another-trys-parts.md)
 - [The simulation forgot what a repair expires](bugs/the-simulation-forgot-what-a-repair-expires.md)
 - [The simulation misplaced a read of the latest instant](bugs/the-simulation-misplaced-a-read-of-the-latest.md)
+- [A test of many deletes timed out under overload](bugs/a-test-of-many-deletes-timed-out-under-overload.md)
 - [The simulation took any pin for a build's cut](bugs/the-simulation-took-any-pin-for-a-cut.md)
 - [Two checks forbade the repair of a missing vector](bugs/two-checks-forbade-the-repair-of-a-missing-vector.md)
 - [What many seeds found](bugs/what-many-seeds-found.md)
