@@ -827,6 +827,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The simulation forgot what a repair expires](bugs/the-simulation-forgot-what-a-repair-expires.md)
 - [The simulation misplaced a read of the latest instant](bugs/the-simulation-misplaced-a-read-of-the-latest.md)
 - [A test of many deletes timed out under overload](bugs/a-test-of-many-deletes-timed-out-under-overload.md)
+- [A test lost a witness before its last entry had landed](bugs/a-test-lost-a-witness-before-its-last-entry.md)
 - [The simulation took any pin for a build's cut](bugs/the-simulation-took-any-pin-for-a-cut.md)
 - [Two checks forbade the repair of a missing vector](bugs/two-checks-forbade-the-repair-of-a-missing-vector.md)
 - [What many seeds found](bugs/what-many-seeds-found.md)

@@ -3,6 +3,7 @@ package io.tidemark.timeline.log;
 import static io.tidemark.timeline.Fixtures.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
@@ -127,6 +128,8 @@ class LostObjectsTest {
         Timeline paused = follower(store);
         paused.fresh();
         record(sequencer, "a");
+        // A commit with a copy does not wait for its entry, which would bring the witness back after its loss.
+        await().atMost(Duration.ofMinutes(1)).until(() -> isWitnessed(3) && isWitnessed(4));
         store.delete(List.of(slot(4)));
         lose(WITNESS);
         pause();
@@ -590,6 +593,10 @@ class LostObjectsTest {
         bytes[bytes.length / 2] ^= 1;
         store.put(newest, bytes);
         return newest;
+    }
+
+    private boolean isWitnessed(long slot) {
+        return store.stat(WITNESS + (9_999_999_999_999_999L - slot)).isPresent();
     }
 
     private void pause() {
