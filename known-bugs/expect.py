@@ -1,8 +1,8 @@
-"""Runs scripts that show known bugs on real processes, and expects each to fail.
+"""Runs scripts that show bugs on real processes. It expects those of known bugs to fail, and those of fixed ones to pass.
 
 A script exits with 1 while its bug shows, 0 once the behaviour is right, and 2 if it cannot set its case up. One that
-no longer fails must go, with its line in README.md. Those in timed.txt are slow, or depend on a race, a clock or a heap's
-size. They run only when named or with --all, and their outcome is only reported.
+no longer fails gets the line "# Fixed." and loses its line in README.md. Those in timed.txt are slow, or depend on a race,
+a clock or a heap's size. They run only when named or with --all, and a known bug's outcome is then only reported.
 """
 
 import argparse
@@ -25,13 +25,17 @@ def name_of(script: Path) -> str:
     return f"{script.parent.name}/{'-'.join(words[:2] if words[0] == 'known' else words[:1])}"
 
 
+def is_fixed(script: Path) -> bool:
+    return "# Fixed." in script.read_text().splitlines()
+
+
 def behaves_as_expected(script: Path, control: bool, timed: set[str]) -> bool:
     start = time.monotonic()
     command = ["timeout", "--signal=INT", "--kill-after=60", str(SECONDS_FOR_A_SCRIPT), sys.executable, str(script)]
     done = subprocess.run([*command, *(["--control"] if control else [])], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
                           stderr=subprocess.STDOUT, text=True, errors="replace")
     name = name_of(script)
-    expected = done.returncode == (0 if control else 1) or name in timed
+    expected = done.returncode == 0 if is_fixed(script) else done.returncode == (0 if control else 1) or name in timed
     last_line = done.stdout.strip().rpartition("\n")[2][:200]
     print(f"{name} {OUTCOMES.get(done.returncode, 'could not run')} ({time.monotonic() - start:.0f} s): "
           + (last_line if expected else f"UNEXPECTED\n{done.stdout[-4000:]}"), flush=True)
@@ -47,7 +51,7 @@ def main() -> int:
 
     scripts = sorted([*HERE.glob("*/[0-9][0-9]*.py"), *HERE.glob("*/known-*.py")])
     readme = (HERE / "README.md").read_text()
-    unlisted = [name_of(script) for script in scripts if f"`{name_of(script)}`" not in readme]
+    unlisted = [name_of(script) for script in scripts if not is_fixed(script) and f"`{name_of(script)}`" not in readme]
     if unlisted:
         parser.error(f"known-bugs/README.md lacks {', '.join(unlisted)}.")
     chosen = [script for script in scripts if name_of(script).startswith(tuple(arguments.names or [""]))]
