@@ -17,7 +17,7 @@ public final class FeatureLevel {
     public static final int LEAST = 3;
 
     /** The highest that this release can read. */
-    public static final int NEWEST = 5;
+    public static final int NEWEST = 6;
 
     private static final ClassValue<List<Field>> FIELDS = new ClassValue<>() {
         @Override

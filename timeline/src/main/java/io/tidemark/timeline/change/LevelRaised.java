@@ -15,11 +15,13 @@ public record LevelRaised(int level) implements Change {
 
     @Override
     public void apply(Draft draft) {
+        int before = draft.header.level();
         draft.header = draft.header.atLevel(level);
         if (level >= SnapshotIds.FEATURE_LEVEL) {
             draft.header = SnapshotIds.derivedFrom(draft.instant, draft.header);
         }
-        if (level == Following.LEVEL_OF_SOUND_FIRST_DELETES
+        if (before < Following.LEVEL_OF_SOUND_FIRST_DELETES
+                && level >= Following.LEVEL_OF_SOUND_FIRST_DELETES
                 && !HeaderNote.SOUND_FIRST_DELETES.isIn(draft.header)
                 && draft.following != null
                 && draft.tail.log().sourceKey() != null) {
