@@ -15,13 +15,12 @@ import org.jspecify.annotations.Nullable;
  * @param warehouse what the client said that it is
  */
 record CatalogPath(
-        @Nullable ClientKind warehouse,
+        Warehouse warehouse,
         @Nullable String namespace,
         @Nullable String table,
         String rest) {
-    private static final Pattern PATH =
-            Pattern.compile("/v1(?:/(?<prefix>" + String.join("|", ClientKind.WAREHOUSES.keySet())
-                    + "))?/namespaces(?:/(?<namespace>[^/]+)(?:/tables/(?<table>[^/]+))?(?<rest>/.*)?)?");
+    private static final Pattern PATH = Pattern.compile("/v1(?:/(?<prefix>" + Warehouse.PREFIX_PATTERN
+            + "))?/namespaces(?:/(?<namespace>[^/]+)(?:/tables/(?<table>[^/]+))?(?<rest>/.*)?)?");
 
     static Optional<CatalogPath> parse(String path) {
         Matcher parts = PATH.matcher(path);
@@ -29,7 +28,7 @@ record CatalogPath(
             return Optional.empty();
         }
         return Optional.of(new CatalogPath(
-                ClientKind.WAREHOUSES.get(Objects.requireNonNullElse(parts.group("prefix"), "")),
+                Warehouse.parse(Objects.requireNonNullElse(parts.group("prefix"), "")),
                 parts.group("namespace"),
                 parts.group("table"),
                 Objects.requireNonNullElse(parts.group("rest"), "")));

@@ -1,13 +1,11 @@
 package io.tidemark.iceberg.rest;
 
-import io.tidemark.core.ErrorCode;
 import io.tidemark.iceberg.read.Audience;
 import io.tidemark.iceberg.read.Audience.History;
 import io.tidemark.iceberg.read.Audience.Manifests;
 import io.tidemark.iceberg.read.Dialect;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -44,7 +42,7 @@ enum ClientKind {
         }
     }
 
-    /** The catalog option {@code warehouse} lets a client say what it is. The value becomes the prefix of its paths. */
+    /** By the word with which a client says so in its {@link Warehouse}. */
     static final Map<String, ClientKind> WAREHOUSES = Map.of(
             "files",
             FILES,
@@ -94,15 +92,6 @@ enum ClientKind {
                 manifests,
                 dialect == Dialect.PYICEBERG_0_11 ? History.NOT_READ : history,
                 this != PLAIN ? dialect : dialect.isPython() ? Dialect.PLAIN_PYICEBERG : Dialect.PLAIN);
-    }
-
-    static ClientKind ofWarehouse(String warehouse) {
-        ClientKind kind = WAREHOUSES.get(warehouse);
-        if (kind == null) {
-            throw ErrorCode.INVALID.error("Invalid warehouse '" + warehouse + "': use default, or one of "
-                    + new TreeSet<>(WAREHOUSES.keySet()));
-        }
-        return kind;
     }
 
     static Dialect dialectOf(Map<String, String> headers) {

@@ -42,7 +42,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -223,7 +222,8 @@ public final class IcebergCatalog {
                     memory,
                     visitor);
             return switch (method + " " + path) {
-                case "GET /v1/config" -> config(query.getOrDefault("warehouse", ""), call.client, call.dialect);
+                case "GET /v1/config" ->
+                    config(Warehouse.parse(query.getOrDefault("warehouse", "")), call.client, call.dialect);
                 case "POST /imports" -> Reply.ofOwnRoute(() -> importTable(call));
                 case "POST /exports" -> Reply.ofOwnRoute(() -> exportable(call));
                 default -> route(method, path, call);
@@ -285,7 +285,7 @@ public final class IcebergCatalog {
                 call.visitor.noteRead(table);
             }
         }
-        ClientKind client = Objects.requireNonNullElse(parsed.warehouse(), call.client);
+        ClientKind client = parsed.warehouse().kind().orElse(call.client);
         Challenges challenges = new Challenges(Cookies.of(call.headers), call.caller);
         Reply reply = endpointOf(method, parsed)
                 .map(routes::get)
@@ -319,19 +319,15 @@ public final class IcebergCatalog {
         }
     }
 
-    private Reply config(String warehouse, ClientKind byRelease, Dialect dialect) {
-        // Some clients must name a warehouse.
-        boolean unset = warehouse.isEmpty() || warehouse.equals("default");
-        ClientKind client = unset ? byRelease : ClientKind.ofWarehouse(warehouse);
+    private Reply config(Warehouse warehouse, ClientKind byRelease, Dialect dialect) {
+        ClientKind client = warehouse.kind().orElse(byRelease);
         ObjectNode config = Json.object();
         config.putObject("defaults");
         ObjectNode overrides = config.putObject("overrides");
         client.planningOptions(dialect).forEach(overrides::put);
         // Without its reports, a client that plans for itself would seem never to read.
         overrides.put("rest-metrics-reporting-enabled", "true");
-        if (!unset) {
-            overrides.put("prefix", warehouse);
-        }
+        warehouse.prefix().ifPresent(prefix -> overrides.put("prefix", prefix));
         ArrayNode endpoints = config.putArray("endpoints");
         routes.keySet().forEach(endpoint -> endpoints.add(endpoint.toString()));
         return Reply.of(config);
