@@ -238,33 +238,11 @@ class SetbackTest {
         }
     }
 
-    @Test
-    void aRestoredStoreIsNotServedAtALevelThatCannotSkip() throws IOException {
-        upgradeAndGoBack();
-        new Shell(folder, Map.of()).ok("restored " + store);
-
-        assertThatThrownBy(() -> new Site(folder, store, "--feature-level=3").close())
-                .hasMessageContaining("--feature-level");
-    }
-
-    @Test
-    void aRestoreRaisesNoLevelBesideAServerThatHoldsItDown() throws IOException {
-        upgradeAndGoBack();
-
-        try (Site held = new Site(folder, store, "--feature-level=3", "--dir=" + folder.resolve("new-disk"));
-                Node _ = bareNodeAfterARestore()) {
-            held.write("t", 3);
-
-            assertThat(latest(held)).isLessThan(100);
-            assertThat(store.resolve("catalog/@level/4")).doesNotExist();
-        }
-    }
-
     /** Moves to a new store, with the old one's notes still on the server's disk. Returns an instant that is lost. */
     private long upgradeAndGoBack() throws IOException {
         store = folder.resolve("older");
         String id;
-        try (Site site = new Site(folder, store, "--feature-level=3")) {
+        try (Site site = new Site(folder, store, "--feature-level=5")) {
             site.shell.ok("table create t id:long --key id");
             site.write("t", 1);
             id = site.client.table("t").info().id();

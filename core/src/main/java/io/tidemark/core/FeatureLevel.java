@@ -13,8 +13,12 @@ public final class FeatureLevel {
     /** It includes all that was stored before there were levels. */
     public static final int FIRST = 1;
 
-    /** That of release 0.4.0. No node runs beside an older one, and a sequencer first raises its table to it. */
-    public static final int LEAST = 3;
+    /** That of release 0.5.0. No node runs beside an older one, and no table is served below it. */
+    public static final int LEAST = 5;
+
+    /** What to do with a cluster that runs below {@link #LEAST}. */
+    public static final String STEP_TO_LEAST =
+            "First upgrade every node to 0.5.0, with no --feature-level, and wait until the cluster is at feature level 5. Or stop all its nodes before you start this release.";
 
     /** The highest that this release can read. */
     public static final int NEWEST = 6;

@@ -38,6 +38,7 @@ import io.tidemark.node.metrics.IndexUse;
 import io.tidemark.node.metrics.NodeMetrics;
 import io.tidemark.node.roster.Heartbeats;
 import io.tidemark.node.roster.NodeHeader;
+import io.tidemark.node.roster.OlderServers;
 import io.tidemark.node.roster.Roster;
 import io.tidemark.store.ClusterStore;
 import io.tidemark.store.Era;
@@ -200,6 +201,7 @@ public final class Node implements AutoCloseable {
         stops.push(proofs::close);
         hasAServer.set(proofs::hasAServer);
         transport.keepToNodesOf(proofs, scheduler);
+        storeWait.until(new OlderServers(transport, scheduler, counted, proofs)::requireNone);
         boolean remote =
                 options.storeDelay || Locations.isS3Uri(cluster.config().main().toString());
         ObjectStore direct = remote ? counted : new NearStore(counted);
@@ -255,9 +257,7 @@ public final class Node implements AutoCloseable {
                     ? eras.join(dir, () -> FolderSlotNotes.knowATableOf(cluster, dir))
                     : eras.join();
             Era era = storeWait.retrying(joining, joining);
-            if (era.firstInstant() > 0) {
-                storeWait.until(heartbeats::allowSkips);
-            }
+
             SlotNotes notes = notesDir == null ? SlotNotes.NONE : new FolderSlotNotes(notesDir, era, scheduler);
             Server server = new Server(context, url, imports, roster, new LogMemory(era.firstInstant(), notes));
             stops.push(() -> scheduler.awaitDone(scheduler.start(eras::leave), LONGEST_LEAVING));

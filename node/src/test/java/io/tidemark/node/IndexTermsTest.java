@@ -182,20 +182,6 @@ class IndexTermsTest {
         assertThat(table.get("/rows?columns=codes%5B%5D").invalid()).contains("Name the list");
     }
 
-    @Test
-    void termsWaitUntilEveryNodeKnowsThem(@TempDir Path dir) {
-        try (TestCluster held = new TestCluster(dir)) {
-            Api table = held.start("both", "--feature-level", "3")
-                    .createTable("held", "", "id string", "to struct<zip:int>");
-            for (String columns : List.of("['to.zip']", "['upper(id)']", "['id'], 'include': ['to.zip']")) {
-                table.post("/indexes", "{'name': 'early', 'columns': " + columns + "}")
-                        .fails(409, "refused");
-            }
-            assertThat(table.get("/rows?columns=to.zip").fails(409, "refused")).contains("feature level 4");
-            table.buildIndex("id", "id");
-        }
-    }
-
     private static Api parcels(String name) {
         return server.createTable(
                 name,

@@ -62,24 +62,6 @@ class TextThatIsNotUtf8Test {
         }
     }
 
-    @Test
-    void itIsRefusedWhileAnOlderNodeMayHaveToReadIt(@TempDir Path dir) throws IOException {
-        try (TestCluster cluster = new TestCluster(dir)) {
-            Api table = cluster.start("both", "--feature-level", "3")
-                    .createTable("people", "", "name string", "town string");
-            Path lake = Files.createDirectories(dir.resolve("lake"));
-
-            assertThat(table.importFiles(Files.write(lake.resolve("a.parquet"), file("Smith,Köln")))
-                            .invalid())
-                    .contains("a.parquet", "'town'", "feature level 4");
-            assertThat(table.upload("rows", Api.PARQUET, file("Smith,Köln")).invalid())
-                    .contains("feature level 4");
-            table.importFiles(Files.write(lake.resolve("b.parquet"), file("Smith,Bern")))
-                    .ok();
-            table.upload("rows", Api.PARQUET, file("Smith,Bern")).ok();
-        }
-    }
-
     private static void assertHoldsTwo(Api table) {
         Api asParquet = table.with("Accept", Api.PARQUET);
         assertThat(lines(asParquet.get("/rows"))).containsExactlyInAnyOrder("Müller,Köln", "Möller,Zärich");

@@ -1,6 +1,7 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.node.roster.StoreLevel;
 import io.tidemark.store.ClusterStore;
 import io.tidemark.store.StoreConfig;
@@ -17,8 +18,6 @@ import picocli.CommandLine.Spec;
         description = "Give up a data or upload store that is lost for good. It cannot be undone.",
         footer = {"%nExample:", "  tidemark retire-store s3://data-2/tidemark --store s3://main/tidemark"})
 public final class RetireStoreCommand implements Runnable {
-    /** Older nodes would go on using the store. */
-    private static final int FEATURE_LEVEL = 4;
 
     @Spec
     private CommandSpec spec;
@@ -32,9 +31,10 @@ public final class RetireStoreCommand implements Runnable {
     @Override
     public void run() {
         try (ClusterStore cluster = Stores.openToRetire(StoreConfig.address(main))) {
-            if (new StoreLevel(cluster).read() < FEATURE_LEVEL) {
+            // Nodes of 0.4.0 would go on using the store.
+            if (new StoreLevel(cluster).read() < FeatureLevel.LEAST) {
                 throw ErrorCode.REFUSED.error(
-                        "Cannot retire a store until every node has been upgraded, and the feature level has risen");
+                        "Cannot retire a store of a cluster that has not been upgraded. Start a server of this release first.");
             }
             cluster.retire(StoreConfig.address(lost));
         }

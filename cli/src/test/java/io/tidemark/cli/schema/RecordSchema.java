@@ -1,5 +1,6 @@
 package io.tidemark.cli.schema;
 
+import io.tidemark.core.FeatureLevel;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -40,7 +41,7 @@ final class RecordSchema {
     /**
      * Why this schema does not fit a released one.
      *
-     * @param releasedLevel anything new must be marked above it
+     * @param releasedLevel anything new must be marked above it, if nodes of that level can still run
      */
     List<String> conflictsWith(RecordSchema released, int releasedLevel) {
         List<String> conflicts = new ArrayList<>();
@@ -68,7 +69,10 @@ final class RecordSchema {
                 }
             });
             now.forEach((name, member) -> {
-                if (!before.containsKey(name) && member.level() <= releasedLevel && !labels.contains(ROOT)) {
+                if (releasedLevel >= FeatureLevel.LEAST
+                        && !before.containsKey(name)
+                        && member.level() <= releasedLevel
+                        && !labels.contains(ROOT)) {
                     conflicts.add(
                             labels.getLast() + ": " + name + " is new. Mark it @Since(" + (releasedLevel + 1) + ").");
                 }

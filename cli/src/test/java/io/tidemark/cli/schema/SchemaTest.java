@@ -53,7 +53,7 @@ class SchemaTest {
     record Renamed(
             @JsonProperty("rows") long rowCount,
             List<Inner> parts,
-            @Since(2) int extra) {}
+            @Since(FeatureLevel.NEWEST) int extra) {}
 
     record Careless(long rowCount, List<Other> parts) {}
 
@@ -63,9 +63,9 @@ class SchemaTest {
     void javaNamesMayChangeButEncodedNamesAndTypesMayNot() {
         RecordSchema released =
                 RecordSchema.parse(SchemaReader.of(Map.of("r", Released.class)).toString());
-        assertThat(SchemaReader.of(Map.of("r", Renamed.class)).conflictsWith(released, 1))
+        assertThat(SchemaReader.of(Map.of("r", Renamed.class)).conflictsWith(released, FeatureLevel.LEAST))
                 .isEmpty();
-        assertThat(SchemaReader.of(Map.of("r", Careless.class)).conflictsWith(released, 1))
+        assertThat(SchemaReader.of(Map.of("r", Careless.class)).conflictsWith(released, FeatureLevel.LEAST))
                 .satisfiesExactly(
                         conflict -> assertThat(conflict).contains("rows is gone"),
                         conflict -> assertThat(conflict).contains("rowCount is new"),

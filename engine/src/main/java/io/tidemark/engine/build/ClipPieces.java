@@ -2,7 +2,6 @@ package io.tidemark.engine.build;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.StorageTask;
@@ -40,7 +39,7 @@ public record ClipPieces(
         List<Cut> cuts,
         List<Integer> ranges,
         Output output,
-        @Since(2) boolean ownMagic)
+        boolean ownMagic)
         implements StorageTask<ClipPieces.Written>, WritingTask<ClipPieces.Written> {
 
     private static final Envelope ENVELOPE = new Envelope("TMCG", 1);

@@ -1,14 +1,11 @@
 package io.tidemark.engine.build;
 
-import io.tidemark.core.Since;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.format.parquet.ParquetSource;
-import io.tidemark.format.parquet.TakeIn;
-import io.tidemark.format.run.EntryShape;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.RunUse;
 import io.tidemark.format.run.RunWriter;
@@ -35,9 +32,9 @@ public record IndexFiles(
         List<ParquetSource> files,
         Purpose purpose,
         Output output,
-        @Since(Passes.FEATURE_LEVEL) @Nullable List<Rider> riders,
-        @Since(TakeIn.FEATURE_LEVEL) @Nullable List<String> footerPacks,
-        @Since(EntryShape.FEATURE_LEVEL) boolean byField)
+        @Nullable List<Rider> riders,
+        @Nullable List<String> footerPacks,
+        boolean byField)
         implements WritingTask<Shards> {
     private static final Logger LOG = LoggerFactory.getLogger(IndexFiles.class);
 
@@ -56,7 +53,6 @@ public record IndexFiles(
         LATER_FILES
     }
 
-    @Since(Passes.FEATURE_LEVEL)
     public record Rider(IndexSpec index, Purpose purpose, Output output) {}
 
     public IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose purpose, Output output, boolean byField) {

@@ -1,23 +1,15 @@
 package io.tidemark.engine.build;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.parquet.ParquetSource;
-import io.tidemark.format.run.EntryShape;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.store.Slice;
 import java.util.stream.Stream;
 
 /** Writes the entries of one file from one position up to another, as a step towards a backfill's piece. */
-public record IndexRows(
-        IndexSpec index,
-        ParquetSource file,
-        int from,
-        int to,
-        Output output,
-        @Since(EntryShape.FEATURE_LEVEL) boolean byField)
+public record IndexRows(IndexSpec index, ParquetSource file, int from, int to, Output output, boolean byField)
         implements WritingTask<Shards> {
     @Override
     public Shards run(NodeContext node) {

@@ -1,6 +1,5 @@
 package io.tidemark.engine.build;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
@@ -29,8 +28,8 @@ public record MergeClippings(
         @Nullable Cut to,
         List<ClipPieces.Part> parts,
         Output output,
-        @Since(MergeReceipts.FEATURE_LEVEL) @Nullable String receipt,
-        @Since(EntryShape.FEATURE_LEVEL) @Nullable EntryShape shape)
+        @Nullable String receipt,
+        @Nullable EntryShape shape)
         implements WritingTask<Shards> {
     private static final int PARALLEL_READS = 32;
 

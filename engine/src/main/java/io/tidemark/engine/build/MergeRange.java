@@ -1,7 +1,6 @@
 package io.tidemark.engine.build;
 
 import io.tidemark.core.CacheKey;
-import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.task.Output;
@@ -14,7 +13,6 @@ import io.tidemark.format.run.RowMask;
 import io.tidemark.format.run.RunMerger;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
-import io.tidemark.timeline.state.ErasedEntries;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +31,8 @@ public record MergeRange(
         List<String> keepers,
         List<InlineBytes> enclosures,
         Output output,
-        @Since(ErasedEntries.FEATURE_LEVEL) @Nullable Slice leftOut,
-        @Since(EntryShape.FEATURE_LEVEL) @Nullable EntryShape shape)
+        @Nullable Slice leftOut,
+        @Nullable EntryShape shape)
         implements WritingTask<Shards> {
     private record MaskKey(Slice origin) implements CacheKey {}
 

@@ -1,6 +1,5 @@
 package io.tidemark.engine.build;
 
-import io.tidemark.core.Since;
 import io.tidemark.format.run.Shard;
 import io.tidemark.store.Slice;
 import java.util.List;
@@ -16,9 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param ofRiders by index, what the same pass wrote for other builds
  */
 public record Shards(
-        List<Shard> list,
-        @Nullable String keeper,
-        @Since(Passes.FEATURE_LEVEL) @Nullable Map<Long, Shards> ofRiders) {
+        List<Shard> list, @Nullable String keeper, @Nullable Map<Long, Shards> ofRiders) {
     public Shards(List<Shard> list, @Nullable String keeper) {
         this(list, keeper, null);
     }

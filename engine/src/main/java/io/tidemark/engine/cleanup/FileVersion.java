@@ -1,13 +1,11 @@
 package io.tidemark.engine.cleanup;
 
-import io.tidemark.core.Since;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.state.ReceiptKey;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a file that was taken in place from another that has its path now. The path is a digest, since it may hold values. */
-@Since(FileVersion.FEATURE_LEVEL)
 public record FileVersion(
         long path,
         @Nullable String etag,

@@ -1,14 +1,12 @@
 package io.tidemark.engine.cleanup;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Since;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.task.StorageTask;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.store.ObjectInfo;
-import io.tidemark.timeline.state.FilePage;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -24,11 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record ListUnnamed(
-        String folder,
-        long salt,
-        long[] named,
-        @Since(FilePage.FEATURE_LEVEL) @Nullable String after,
-        @Since(FilePage.FEATURE_LEVEL) int limit)
+        String folder, long salt, long[] named, @Nullable String after, int limit)
         implements StorageTask<ListUnnamed.Found> {
     /** @param unavailable why the folder could not be listed. Another worker would wait for the same store. */
     public record Found(

@@ -3,7 +3,6 @@ package io.tidemark.engine.cleanup;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.MissingObjectException;
-import io.tidemark.core.Since;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.columns.PathColumns;
@@ -61,10 +60,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
      * @param deadRows when it was replaced. Others may have died since.
      * @param wholeAt an instant by which none of its rows had been erased, or 0
      */
-    record Released(
-            String location,
-            int deadRows,
-            @Since(Cleaned.LISTS_LEVEL) long wholeAt) {
+    record Released(String location, int deadRows, long wholeAt) {
         Released at(String other) {
             return new Released(other, deadRows, wholeAt);
         }
@@ -78,10 +74,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
      * @param versions of all the files that left, whether or not they hold erased rows
      * @param number as in {@link Cleaned}
      */
-    record Stored(
-            List<Released> files,
-            @Since(FileVersion.FEATURE_LEVEL) @Nullable List<FileVersion> versions,
-            @Since(Cleaned.LISTS_LEVEL) int number) {}
+    record Stored(List<Released> files, @Nullable List<FileVersion> versions, int number) {}
 
     /** Call it before the record that makes the state forget them. Returns the list's number, for that record. */
     int add(TableState state, List<DataFile> expiring, TableState latest) {

@@ -1,6 +1,5 @@
 package io.tidemark.engine.command;
 
-import io.tidemark.core.Since;
 import io.tidemark.format.key.KeyDigest;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -24,7 +23,6 @@ public final class CommitCopies {
     private static final int MOST_REJECTIONS = 1 << 14;
 
     /** A copy's client was still waiting after the term of this epoch had begun and had rejected so many copies. */
-    @Since(FEATURE_LEVEL)
     public record Awaited(long epoch, long rejections) {}
 
     private final long epoch;

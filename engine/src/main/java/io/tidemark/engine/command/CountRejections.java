@@ -1,10 +1,8 @@
 package io.tidemark.engine.command;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import io.tidemark.core.Since;
 
 /** Asks for the number that lets a commit in after {@link CommitCopies} has turned it away. */
-@Since(CommitCopies.FEATURE_LEVEL)
 public record CountRejections(long epoch) implements SequencerRequest<CountRejections.Rejections> {
     public record Rejections(@JsonValue long count) {}
 

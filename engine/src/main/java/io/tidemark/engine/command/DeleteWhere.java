@@ -1,7 +1,6 @@
 package io.tidemark.engine.command;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Since;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.KeyRanges;
 import io.tidemark.engine.receipts.TakenFiles;
@@ -25,10 +24,7 @@ import java.util.function.Function;
  *
  * @param firstSeen what its client had seen before its first attempt, or 0. It tells a new try from a copy of one that failed.
  */
-@Since(Deletion.FEATURE_LEVEL)
-public record DeleteWhere(
-        Deletion deletion,
-        @Since(RejectDeletion.FEATURE_LEVEL) long firstSeen) implements SequencerRequest<DeleteWhere.Done> {
+public record DeleteWhere(Deletion deletion, long firstSeen) implements SequencerRequest<DeleteWhere.Done> {
     /**
      * @param instant from which they are gone
      * @param repeated the request id has been used for another condition, so they stay, and the instant is that deletion's

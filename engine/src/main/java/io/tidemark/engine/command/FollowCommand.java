@@ -2,7 +2,6 @@ package io.tidemark.engine.command;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonValue;
-import io.tidemark.core.Since;
 import io.tidemark.engine.follow.Follower;
 import io.tidemark.timeline.change.FollowingBegun;
 import io.tidemark.timeline.state.SourceName;
@@ -42,7 +41,6 @@ public interface FollowCommand extends Command {
     }
 
     /** See {@link Follower#goOnCatchingUp}. Each wait has a name of its own. */
-    @Since(5)
     record GoOnCatchingUp(String name) implements FollowCommand {
         public static final long NOT_YET = -1;
 
@@ -55,7 +53,6 @@ public interface FollowCommand extends Command {
     }
 
     /** A verification has found that it differs from the source. The sequencer looks for itself, in the background. */
-    @Since(4)
     record DoubtInstant(long instant) implements FollowCommand {
         @Override
         public long run(Leadership leader) {

@@ -1,10 +1,8 @@
 package io.tidemark.engine.command;
 
-import io.tidemark.core.Since;
 import io.tidemark.timeline.change.CommitRejected;
 
 /** Records that a deletion was called invalid, since a late copy of it may be valid, as after its column was added. */
-@Since(RejectDeletion.FEATURE_LEVEL)
 public record RejectDeletion(String nameOfCopies) implements Command {
 
     public static final int FEATURE_LEVEL = 5;

@@ -2,7 +2,6 @@ package io.tidemark.engine.command;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Since;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.repair.AbsentStores;
@@ -30,7 +29,7 @@ public record Repair(
         List<String> giveUp,
         boolean trust,
         boolean digest,
-        @Since(3) @Nullable List<String> rewritten) implements Command {
+        @Nullable List<String> rewritten) implements Command {
     public Repair(List<String> giveUp, boolean trust, boolean digest) {
         this(giveUp, trust, digest, null);
     }

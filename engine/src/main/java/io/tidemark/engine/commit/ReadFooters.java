@@ -1,6 +1,5 @@
 package io.tidemark.engine.commit;
 
-import io.tidemark.core.Since;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Storage;
@@ -20,9 +19,8 @@ import org.jspecify.annotations.Nullable;
 public record ReadFooters(
         Schema schema,
         List<SharedInspection.Offer> files,
-        @Since(TakeIn.FEATURE_LEVEL) boolean defersChecks,
-        @Since(TakeIn.FEATURE_LEVEL) @Nullable String packFor)
-        implements Task<ReadFooters.Found> {
+        boolean defersChecks,
+        @Nullable String packFor) implements Task<ReadFooters.Found> {
     private static final int PARALLEL_FILES = 8;
 
     /** @param sources none if any file failed. The server then reads them itself, and so the caller hears its own verdict. */

@@ -1,6 +1,5 @@
 package io.tidemark.engine.commit;
 
-import io.tidemark.core.Since;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Storage;
@@ -10,7 +9,6 @@ import io.tidemark.format.parquet.TakeIn;
 import java.util.List;
 
 /** Reads some footers of a large import, before it is known how their fields map to the table's columns. */
-@Since(TakeIn.FEATURE_LEVEL)
 public record SurveyFooters(String tableId, List<String> files, int parallelism) implements Task<SurveyedFiles> {
     /** Gives none if any file fails. The server then reads them itself, and so the caller hears its own verdict. */
     @Override

@@ -1,6 +1,5 @@
 package io.tidemark.engine.compaction;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.build.Shards;
@@ -8,7 +7,6 @@ import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
-import io.tidemark.format.run.EntryShape;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Shard;
 import io.tidemark.format.schema.Schema;
@@ -21,12 +19,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Writes the surviving rows of some files as one, with its index entries, as any writer would. */
-public record CompactFiles(
-        Schema schema,
-        List<IndexSpec> indexes,
-        List<DataFile> files,
-        Output output,
-        @Since(EntryShape.FEATURE_LEVEL) boolean byField)
+public record CompactFiles(Schema schema, List<IndexSpec> indexes, List<DataFile> files, Output output, boolean byField)
         implements WritingTask<Part> {
     private static final int PARALLEL_INDEXES = 3;
 

@@ -2,7 +2,6 @@ package io.tidemark.engine.deletion;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ReadRoom;
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.lookup.KeyRanges;
@@ -40,7 +39,6 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param enclosed always empty, and not believed: an earlier release names files here on any writer's bounds
  */
-@Since(Deletion.FEATURE_LEVEL)
 public record FindMatches(RowCondition condition, List<DataFile> files, List<Long> enclosed, Output output)
         implements StorageTask<Deletion.Found>, WritingTask<Deletion.Found> {
 

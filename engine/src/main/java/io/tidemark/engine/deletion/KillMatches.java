@@ -1,6 +1,5 @@
 package io.tidemark.engine.deletion;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Output;
@@ -10,7 +9,6 @@ import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.format.vector.VectorPack;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.Iterator;
 import java.util.List;
@@ -23,7 +21,6 @@ import java.util.stream.Stream;
  *
  * @param matches of each file, in the same order
  */
-@Since(Deletion.FEATURE_LEVEL)
 public record KillMatches(List<DataFile> files, List<Slice> matches, long instant, Output output)
         implements StorageTask<KillMatches.Grown>, WritingTask<KillMatches.Grown> {
 

@@ -1,6 +1,5 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.FileCheck;
@@ -40,7 +39,6 @@ import org.roaringbitmap.RoaringBitmap;
  * @param equalities those that are left out of the join
  * @param firstNumber that of the first pair, in the join's addresses
  */
-@Since(4)
 public record CompareFiles(
         String layout,
         Schema schema,

@@ -1,12 +1,10 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.core.Since;
 import io.tidemark.format.key.KeyHash;
 import java.nio.ByteBuffer;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Stands for a set of positions. Those of sets with none in common add up. */
-@Since(4)
 public record DeadRows(int count, long hash) {
     static final DeadRows NONE = new DeadRows(0, 0);
 

@@ -1,6 +1,5 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
@@ -16,7 +15,6 @@ import java.util.stream.Stream;
  *
  * @param firstNumber that of the first file among its round's
  */
-@Since(4)
 public record DigestDeletedKeys(String layout, List<SourceFile> deletes, int firstNumber, List<Column> columns)
         implements SourceTask<DigestDeletedKeys.Digested> {
     /** @param rows {@link DigestRows} of each key's hash, its file's number and its digest */

@@ -1,7 +1,6 @@
 package io.tidemark.engine.follow;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.source.SourceFile;
@@ -36,7 +35,7 @@ public record FindDeletes(
         boolean complete,
         long firstInstant,
         Output output,
-        @Since(4) @Nullable KnownDeletes logged)
+        @Nullable KnownDeletes logged)
         implements SourceTask<FindDeletes.Found>, WritingTask<FindDeletes.Found> {
     /**
      * @param vectors by file id, those that changed

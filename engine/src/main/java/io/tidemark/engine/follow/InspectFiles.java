@@ -1,6 +1,5 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.source.SourceFile;
@@ -20,7 +19,7 @@ public record InspectFiles(
         String layout,
         Schema schema,
         List<SourceFile> files,
-        @Since(TakeIn.FEATURE_LEVEL) @Nullable String packFor) implements SourceTask<InspectFiles.Inspected> {
+        @Nullable String packFor) implements SourceTask<InspectFiles.Inspected> {
     public record Inspected(List<ParquetSource> list) {}
 
     /** Only the last task of a change is not full, and it has the allowance that gives small files their digests at once. */

@@ -1,6 +1,5 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.settling.ShuffledRows;
@@ -13,7 +12,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /** Finds the rows of one range of a {@link KeyJoin} whose key a later delete has, in a scope of theirs. */
-@Since(4)
 public record JoinDeletedKeys(List<Slice> deletes, List<Slice> rows) implements StorageTask<JoinDeletedKeys.Dead> {
     private static final int PARALLEL_READS = 32;
 

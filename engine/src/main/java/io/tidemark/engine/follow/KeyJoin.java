@@ -1,7 +1,6 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.core.CacheKey;
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.settling.ShuffledRows;
@@ -36,7 +35,6 @@ final class KeyJoin {
     private static final long EVERYWHERE = 0;
 
     /** What a task needs to add its rows. */
-    @Since(4)
     public record Sieve(List<Integer> columns, List<Slice> hashes, long keys, int ranges, Output output) {
         private static final int PARALLEL_READS = 8;
         private static final long LEAST_FILTER_BYTES = 1 << 20;

@@ -1,6 +1,5 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.liveness.FileCheck;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.LoggedDeletes;
@@ -20,7 +19,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a task needs of a followed table's delete log to tell all the dead rows of some files. */
-@Since(4)
 public record KnownDeletes(List<Column> key, LoggedDeletes log) {
     /** Null if their vectors have them all. */
     static @Nullable KnownDeletes of(TableState state, List<DataFile> files) {

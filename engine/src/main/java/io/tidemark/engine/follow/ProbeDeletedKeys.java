@@ -1,6 +1,5 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.key.HashRange;
@@ -22,7 +21,6 @@ import java.util.stream.Stream;
  * @param floors for each hash, the file id below which it is not sought. A hot key has any number of dead versions there.
  * @param most it gives up beyond this many entries
  */
-@Since(4)
 @SuppressWarnings("ArrayRecordComponent")
 public record ProbeDeletedKeys(
         List<List<ShardAddress>> runs, long[] lastFiles, HashRange kept, long[] hashes, long[] floors, long most)

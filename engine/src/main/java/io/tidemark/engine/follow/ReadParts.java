@@ -2,7 +2,6 @@ package io.tidemark.engine.follow;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourcePart;
@@ -17,9 +16,8 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 @JsonTypeName("ReadManifests")
 public record ReadParts(
-        String layout,
-        @JsonProperty("manifests") List<SourcePart> parts,
-        @Since(4) long most) implements SourceTask<ReadParts.Entries> {
+        String layout, @JsonProperty("manifests") List<SourcePart> parts, long most)
+        implements SourceTask<ReadParts.Entries> {
     /** A data file takes about this many times the heap of a delete file, which is never opened here and never kept. */
     static final int WEIGHT_OF_A_FILE = 4;
 

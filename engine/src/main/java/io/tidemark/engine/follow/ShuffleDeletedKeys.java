@@ -1,6 +1,5 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.settling.ShuffledRows;
 import io.tidemark.engine.source.SourceFile;
@@ -20,7 +19,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads equality deletes that have the same columns, for a {@link KeyJoin}. */
-@Since(4)
 public record ShuffleDeletedKeys(String layout, List<SourceFile> deletes, int ranges, Output output)
         implements SourceTask<ShuffleDeletedKeys.Shuffled>, WritingTask<ShuffleDeletedKeys.Shuffled> {
     /** @param hashes the keys' hashes alone, as {@link HashList}s */

@@ -1,6 +1,5 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.source.Census;
 import io.tidemark.engine.source.SourceFile;
@@ -17,7 +16,6 @@ import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 
 /** Lists one share of a snapshot, from the source alone. It uses no cache and no earlier snapshot. */
-@Since(4)
 public record TakeCensus(String layout, String listing, int share, int shares) implements SourceTask<TakeCensus.Found> {
     /** So the deletes that apply to one data file are mostly neighbours, and their numbers take a few bytes. */
     private static final Comparator<SourceFile> BY_SCOPE = Comparator.<SourceFile, Boolean>comparing(

@@ -1,6 +1,5 @@
 package io.tidemark.engine.index;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.build.Shards;
 import io.tidemark.engine.liveness.ErasedRows;
@@ -14,7 +13,6 @@ import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.RowMask;
 import io.tidemark.format.run.RunPatch;
 import io.tidemark.store.Slice;
-import io.tidemark.timeline.state.ErasedEntries;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -33,7 +31,7 @@ public record IndexGaps(
         List<ParquetSource> files,
         long[] starts,
         Output output,
-        @Since(ErasedEntries.FEATURE_LEVEL) @Nullable Map<Long, ErasedRows> erased)
+        @Nullable Map<Long, ErasedRows> erased)
         implements StorageTask<Shards>, WritingTask<Shards> {
     @Override
     public Shards run(Storage node) {

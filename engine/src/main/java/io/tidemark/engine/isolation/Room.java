@@ -1,7 +1,5 @@
 package io.tidemark.engine.isolation;
 
-import io.tidemark.core.Since;
-
 /**
  * What a server tells its workers of the queue at one endpoint.
  *
@@ -9,7 +7,6 @@ import io.tidemark.core.Since;
  * @param allowedNanos how long a small request may take, or 0 if that is not known yet
  * @param measuring the server wants to time the endpoint with no queue
  */
-@Since(Room.FEATURE_LEVEL)
 public record Room(double slack, long allowedNanos, boolean measuring) {
     public static final int FEATURE_LEVEL = 4;
 

@@ -1,6 +1,5 @@
 package io.tidemark.engine.liveness;
 
-import io.tidemark.core.Since;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.Coverage;
 import io.tidemark.timeline.state.DataFile;
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Where a task finds the rows of one file that an index has no entries for. */
-@Since(ErasedEntries.FEATURE_LEVEL)
 public record ErasedRows(Slice vector, long through) {
     /** By some number of each file. Null if none of them has any, since older workers know no such field. */
     public static @Nullable Map<Long, ErasedRows> of(

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.task.StorageTask;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -27,7 +26,7 @@ public record FetchRows(List<Column> columns, List<Piece> pieces) implements Sto
             ParquetSource file,
             int[] positions,
 
-            @Since(4) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             String map) {}
 
     /** The rows as a Parquet file, which is never stored. */

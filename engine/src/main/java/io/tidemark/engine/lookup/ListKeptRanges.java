@@ -1,6 +1,5 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.part.TablePaths;
@@ -8,7 +7,6 @@ import io.tidemark.format.run.IndexCopies;
 import java.util.List;
 
 /** Asks a worker which ranges of a table's record-key index it settles. */
-@Since(2)
 public record ListKeptRanges(TablePaths table) implements Task<ListKeptRanges.Ranges> {
     record Ranges(List<IndexCopies.KeptRange> ranges) {}
 

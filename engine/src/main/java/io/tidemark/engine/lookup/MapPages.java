@@ -1,7 +1,6 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Since;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.task.StorageTask;
@@ -10,7 +9,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Stores the map of a file's pages, if it needs one and has none. Every run writes the same bytes. False if the file cannot be read. */
-@Since(4)
 public record MapPages(ParquetSource file, String location) implements StorageTask<Boolean> {
     private static final Logger LOG = LoggerFactory.getLogger(MapPages.class);
 

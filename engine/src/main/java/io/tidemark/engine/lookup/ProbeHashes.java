@@ -1,7 +1,6 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.key.HashRange;
@@ -20,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mostRequests it fails if the parts that it has no copy of would take more
  */
-@Since(2)
 @SuppressWarnings("ArrayRecordComponent")
 public record ProbeHashes(List<ShardAddress> shards, HashRange kept, long[] hashes, Wanted wanted, int mostRequests)
         implements Task<ProbeHashes.Hits> {

@@ -1,12 +1,10 @@
 package io.tidemark.engine.receipts;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.task.StorageTask;
 import io.tidemark.timeline.state.ReceiptRun;
 
 /** Reads a whole run of receipts, past every cache. It throws what it meets. */
-@Since(ReceiptRun.FEATURE_LEVEL)
 public record ReadReceipts(ReceiptRun run) implements StorageTask<Boolean> {
     @Override
     public Boolean run(Storage node) {

@@ -1,6 +1,5 @@
 package io.tidemark.engine.repair;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Liveness;
@@ -31,7 +30,6 @@ import java.util.stream.Stream;
  * @param later those that may hold rows which superseded theirs
  * @param log without its lost shards
  */
-@Since(3)
 public record FindSuperseded(
         List<Column> keyColumns, List<DatedFile> harmed, List<DatedFile> later, LoggedDeletes log, Output output)
         implements StorageTask<FindSuperseded.Done>, WritingTask<FindSuperseded.Done> {

@@ -1,6 +1,5 @@
 package io.tidemark.engine.repair;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.StorageTask;
@@ -18,7 +17,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Reads all that a table needs of one of its {@link LivenessObjects}, past every cache. It throws what it meets. */
-@Since(3)
 public record ReadLiveness(List<KeysRef> keySets, List<DeleteLogShard> shards, List<Slice> vectors)
         implements StorageTask<Boolean> {
     private static final int DELETES_AT_A_TIME = 1 << 18;

@@ -1,7 +1,6 @@
 package io.tidemark.engine.repair;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.StorageTask;
@@ -25,7 +24,6 @@ import org.slf4j.LoggerFactory;
  * Stores the block sums of files whose pages have no checksums. It leaves out those that cannot be read now. Files with
  * no digest come only from {@link FilesSummed#LEVEL_OF_ONE_PASS} on.
  */
-@Since(FilesSummed.FEATURE_LEVEL)
 public record SumFiles(List<DataFile> files, Output output)
         implements StorageTask<SumFiles.Summed>, WritingTask<SumFiles.Summed> {
     private static final Logger LOG = LoggerFactory.getLogger(SumFiles.class);

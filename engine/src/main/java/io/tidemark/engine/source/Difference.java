@@ -1,6 +1,5 @@
 package io.tidemark.engine.source;
 
-import io.tidemark.core.Since;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,11 +13,7 @@ import java.util.function.Function;
  * @param byName the source knows a file by its name alone, and keeps all its deleted rows in one vector. So a removal need not have the
  *     file's provenance, and a file that is already there may be added again.
  */
-public record Difference(
-        List<SourceFile> added,
-        List<SourceFile> removed,
-        List<SourceFile> standing,
-        @Since(4) boolean byName) {
+public record Difference(List<SourceFile> added, List<SourceFile> removed, List<SourceFile> standing, boolean byName) {
     public Difference(List<SourceFile> added, List<SourceFile> removed, List<SourceFile> standing) {
         this(added, removed, standing, false);
     }

@@ -1,6 +1,5 @@
 package io.tidemark.engine.verify;
 
-import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.ErasedRows;
 import io.tidemark.engine.liveness.FileCheck;
@@ -13,7 +12,6 @@ import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.ErasedEntries;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -34,7 +32,7 @@ record FileSurvey(
         List<Column> keyColumns,
         List<DataFile> files,
         LoggedDeletes log,
-        @Since(ErasedEntries.FEATURE_LEVEL) @Nullable Map<Long, ErasedRows> erased)
+        @Nullable Map<Long, ErasedRows> erased)
         implements Survey<FileSurvey.Found> {
     /** Reading a file's keys mostly waits for the store. */
     private static final int PARALLEL_FILES = 4;

@@ -1,6 +1,5 @@
 package io.tidemark.format.key;
 
-import io.tidemark.core.Since;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -18,15 +17,11 @@ import org.jspecify.annotations.Nullable;
  * <p>An index stores the constant, whose number is the version of Unicode. The tables are ours and must never change, since
  * writers and nodes run on different JDKs. A later version needs new constants.
  */
-@Since(4)
 @SuppressWarnings("ImmutableEnumChecker")
 public enum TextFunction {
-    @Since(4)
     UPPER_16("upper", () -> table("upper-16.txt")),
     /** A final sigma becomes a plain one, as a capital does. */
-    @Since(4)
     LOWER_16("lower", () -> table("lower-16.txt")),
-    @Since(4)
     NO_SPACES_16("no_spaces", () -> TextFunction.WHITE_SPACE.codePoints().mapToObj(Character::toString));
 
     private static final String WHITE_SPACE = "\t\n\u000B\f\r \u0085\u00A0\u1680\u2000\u2001\u2002\u2003\u2004\u2005"

@@ -2,7 +2,6 @@ package io.tidemark.format.parquet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.Since;
 import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.parquet.read.Projection;
 import io.tidemark.format.schema.Column;
@@ -31,11 +30,9 @@ public record Binding(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int revision,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldNames names,
 
-        @Since(TakeIn.FEATURE_LEVEL) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        boolean unchecked,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unchecked,
 
-        @Since(Binding.LEVEL_OF_BLANKS) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-        List<String> blank) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> blank) {
     public static final int LEVEL_OF_BLANKS = 5;
 
     /** Before this one, a time of day was a number in its file's unit, and fewer quirks were known. */

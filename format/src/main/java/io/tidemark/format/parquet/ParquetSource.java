@@ -2,7 +2,6 @@ package io.tidemark.format.parquet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.Origin;
-import io.tidemark.core.Since;
 import io.tidemark.format.parquet.identity.BlockSums;
 import io.tidemark.store.Locations;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +24,7 @@ public record ParquetSource(
         Binding binding,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String digest,
 
-        @Since(3) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-        String blockSums)
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String blockSums)
         implements Origin {
     /** For a file whose pages have checksums, or that is small enough for its readers to take them. */
     public static final String NEEDS_NO_SUMS = "";

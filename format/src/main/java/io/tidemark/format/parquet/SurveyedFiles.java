@@ -1,6 +1,6 @@
 package io.tidemark.format.parquet;
 
-import io.tidemark.core.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.store.ObjectInfo;
 import java.util.ArrayList;
@@ -14,7 +14,6 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What a worker has learnt from some footers, on its way to the server's {@link TakeIn}. Files share their outlines. */
-@Since(TakeIn.FEATURE_LEVEL)
 public record SurveyedFiles(List<Outline> outlines, List<File> files) {
     public static final SurveyedFiles NONE = new SurveyedFiles(List.of(), List.of());
 
@@ -25,7 +24,9 @@ public record SurveyedFiles(List<Outline> outlines, List<File> files) {
             List<Integer> filled,
             List<String> untyped,
             List<String> partitionedBy,
-            @Since(5) @Nullable String rangeIndex) {}
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String rangeIndex) {}
 
     @SuppressWarnings("ArrayRecordComponent")
     record File(int outline, ParquetSource source, ValueCheck.@Nullable Verdict asStored, byte[] neverNull) {}

@@ -1,6 +1,6 @@
 package io.tidemark.format.part;
 
-import io.tidemark.core.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.store.Slice;
 
 /**
@@ -11,7 +11,7 @@ import io.tidemark.store.Slice;
 public record KeysRef(
         Slice slice,
         int count,
-        @Since(KeysRef.LEVEL_OF_DIGESTS) boolean digested) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean digested) {
     public static final int LEVEL_OF_DIGESTS = 4;
 
     /** An earlier release's cleanup takes the keys of every upload for plain ones. */

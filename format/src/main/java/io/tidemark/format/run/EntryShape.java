@@ -1,6 +1,5 @@
 package io.tidemark.format.run;
 
-import io.tidemark.core.Since;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.schema.Type;
 import java.util.ArrayList;
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param widths of a present value of each field but the last, or {@link #TERMINATED}
  */
-@Since(EntryShape.FEATURE_LEVEL)
 public record EntryShape(List<Integer> widths) {
     public static final int FEATURE_LEVEL = 4;
 

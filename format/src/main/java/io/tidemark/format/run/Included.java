@@ -1,6 +1,5 @@
 package io.tidemark.format.run;
 
-import io.tidemark.core.Since;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.stream.Stream;
  * @param asked the ids of the columns that its owner chose
  * @param carried those, and the ones that an entry needs to stand in for its row
  */
-@Since(1)
 public record Included(List<Integer> asked, List<Column> carried) {
     /**
      * The record key tells whether a row is live. It comes first, so that entries differ early, which spares the sort a

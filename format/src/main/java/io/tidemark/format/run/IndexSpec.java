@@ -1,7 +1,6 @@
 package io.tidemark.format.run;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.tidemark.core.Since;
 import io.tidemark.format.key.CoveringKeys;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.key.TextFunction;
@@ -27,10 +26,9 @@ public record IndexSpec(
         long id,
         Layout layout,
         List<Column> columns,
-        @Since(1) @Nullable Included included,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Included included,
 
-        @Since(4) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-        Map<Integer, List<TextFunction>> functions) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, List<TextFunction>> functions) {
     public IndexSpec(long id, Layout layout, List<Column> columns, @Nullable Included included) {
         this(id, layout, columns, included, null);
     }

@@ -1,7 +1,6 @@
 package io.tidemark.format.schema;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.tidemark.core.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +15,8 @@ public record Column(
         Type type,
         boolean required,
 
-        @Since(4) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-        List<Step> path) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Step> path) {
     /** @param element it leads to each element of a list, and not to a field */
-    @Since(4)
     public record Step(int id, String name, boolean element) {}
 
     public Column(int id, String name, Type type, boolean required) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -140,25 +141,28 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
         return send(url, post(url + INTRODUCTION_PATH, message), timeout);
     }
 
-    /** Throws if a server that is too old to run beside this one answers there. Later ones refuse a call with no pass. */
-    public void requireNoOlderServer(String url) {
-        HttpPost greeting = new HttpPost(url + GREETING_PATH);
-        greeting.setHeader(Protocol.HEADER, Protocol.VERSION);
-        Optional<String> level;
+    /** Unlike {@link #introduce}, it takes the reply of a node that is too old to be called. */
+    public byte[] introduceToAnyRelease(String url, byte[] message, Duration timeout) {
+        return exchange(url, post(url + INTRODUCTION_PATH, message), timeout, reply -> body(url, reply));
+    }
+
+    /** The highest level that the server there can read, if one answers. Before 0.4.0 it told that to a greeting with no pass. */
+    public OptionalInt newestLevelOf(String url) {
         try {
-            level = exchange(url, greeting, ROLL_CALL, HttpTransport::levelOf);
+            return Protocol.parse(knock(url, INTRODUCTION_PATH).or(() -> knock(url, GREETING_PATH)));
         } catch (TidemarkException away) {
-            return;
+            return OptionalInt.empty();
         }
-        if (level.isPresent()) {
-            Protocol.check(level, url, ErrorCode.REFUSED);
-        }
+    }
+
+    public byte[] get(String url, String path, Duration timeout) {
+        return exchange(url, new HttpGet(url + path), timeout, reply -> body(url, reply));
     }
 
     /** False for a server of another store. */
     public boolean healthy(String url, Duration timeout) {
         try {
-            send(url, new HttpGet(url + "/health"), timeout);
+            get(url, "/health", timeout);
             if (acquaintances != null) {
                 call(url, GREETING_PATH, new byte[0], timeout);
             }
@@ -179,6 +183,12 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
                 send(url, post(url + path + "?" + PASS + "=" + pass, message), timeout, Set.of(HttpStatus.SC_CONFLICT));
     }
 
+    private Optional<String> knock(String url, String path) {
+        HttpPost request = new HttpPost(url + path);
+        request.setHeader(Protocol.HEADER, Protocol.VERSION);
+        return exchange(url, request, ROLL_CALL, HttpTransport::levelOf);
+    }
+
     private HttpPost post(String uri, byte[] message) {
         HttpPost request = new HttpPost(uri);
         request.setHeader(Protocol.HEADER, Protocol.VERSION);
@@ -193,12 +203,14 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
 
     /** Empty if the reply's status is one of the refusals. */
     private Optional<byte[]> send(String url, HttpUriRequestBase request, Duration timeout, Set<Integer> refusals) {
-        return exchange(
-                url,
-                request,
-                timeout,
-                reply ->
-                        refusals.contains(reply.getCode()) ? Optional.empty() : Optional.of(body(url, request, reply)));
+        return exchange(url, request, timeout, reply -> {
+            if (refusals.contains(reply.getCode())) {
+                return Optional.empty();
+            }
+            byte[] body = body(url, reply);
+            Protocol.check(levelOf(reply), url);
+            return Optional.of(body);
+        });
     }
 
     private <T> T exchange(
@@ -229,12 +241,10 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
         return reply;
     }
 
-    private byte[] body(String url, HttpUriRequestBase request, ClassicHttpResponse reply) throws IOException {
+    private byte[] body(String url, ClassicHttpResponse reply) throws IOException {
         byte[] body = reply.getEntity() == null ? new byte[0] : EntityUtils.toByteArray(reply.getEntity());
         if (reply.getCode() == HttpStatus.SC_OK) {
-            if (request.containsHeader(Protocol.HEADER)) {
-                Protocol.check(levelOf(reply), url);
-            }
+
             return body;
         }
         if (reply.getCode() == HttpStatus.SC_UNAUTHORIZED) {

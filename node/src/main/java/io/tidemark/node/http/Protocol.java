@@ -6,6 +6,7 @@ import io.tidemark.core.FeatureLevel;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -31,19 +32,21 @@ final class Protocol {
 
     /** It also logs, because nodes repeat their calls quietly. */
     static void check(Optional<String> version, String peer) {
-        check(version, peer, ErrorCode.UNAVAILABLE);
-    }
-
-    static void check(Optional<String> version, String peer, ErrorCode refusal) {
-        if (version.filter(level -> LEVEL.matcher(level).matches() && Integer.parseInt(level) >= FeatureLevel.LEAST)
-                .isPresent()) {
+        if (parse(version).orElse(0) >= FeatureLevel.LEAST) {
             return;
         }
-        String problem = "The node at " + peer
-                + " runs another version of Tidemark, from before 0.4.0. Upgrade the cluster to 0.4.0 first, or stop all its old nodes before you start a new one.";
+        String problem =
+                "The node at " + peer + " runs a release of Tidemark from before 0.5.0. " + FeatureLevel.STEP_TO_LEAST;
         if (WARNED_OF.add(peer)) {
             LOG.warn("{}", problem);
         }
-        throw refusal.error(problem);
+        throw ErrorCode.UNAVAILABLE.error(problem);
+    }
+
+    static OptionalInt parse(Optional<String> version) {
+        return version.stream()
+                .filter(LEVEL.asMatchPredicate())
+                .mapToInt(Integer::parseInt)
+                .findAny();
     }
 }

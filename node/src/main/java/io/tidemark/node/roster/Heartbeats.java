@@ -1,6 +1,6 @@
 package io.tidemark.node.roster;
 
-import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
@@ -9,7 +9,6 @@ import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.timeline.change.Fenced;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -45,36 +44,15 @@ public final class Heartbeats implements AutoCloseable {
                 .toList();
     }
 
-    /** Call it before the server enters the directory or touches a table, whose level it would raise under older servers. */
+    /** Call it once {@link OlderServers} has found none, and before the server enters the directory. */
     public void join() {
-        List<String> others = directory.urls();
-        scheduler.map(others, Math.max(1, others.size()), url -> {
-            transport.requireNoOlderServer(url);
-            return url;
-        });
-        if (others.isEmpty()) {
+        if (directory.urls().isEmpty()) {
             storeLevel.beginIfNew(roster.ownLevel());
         }
-        roster.startAt(storeLevel.read());
-    }
-
-    /**
-     * For a store that was restored. Its tables must skip the lost instants before their next commit, so the level that can say so
-     * does not wait for its delay. A server that is serving already has either done this or is older, and then the level waits.
-     */
-    public void allowSkips() {
-        if (storeLevel.read() < Fenced.SKIP_LEVEL) {
-            if (!findsAServingPeer()) {
-                if (roster.ownLevel() < Fenced.SKIP_LEVEL) {
-                    throw ErrorCode.INVALID.error(
-                            "The store was restored or copied, and at feature level " + roster.ownLevel()
-                                    + " its tables would give the instants of lost commits to new ones. Leave --feature-level out, or give "
-                                    + Fenced.SKIP_LEVEL + ".");
-                }
-                storeLevel.raise(Fenced.SKIP_LEVEL);
-            }
-        }
-        roster.startAt(storeLevel.read());
+        int level = Math.max(FeatureLevel.LEAST, storeLevel.read());
+        // A server of 0.5.0 that comes later begins at the stored level.
+        storeLevel.raise(level);
+        roster.startAt(level);
     }
 
     /** Only a server that proves that it uses this very store counts. */

@@ -18,10 +18,9 @@ import java.util.stream.Stream;
  * @param life random, so that a restart is noticed
  * @param level the highest feature level that it agrees to
  * @param serverUrl empty on a node that is only a worker
- * @param heapBytes 0 from a node of release 0.4.0
  */
 public record NodeHeader(String life, int level, String release, String name, String serverUrl, long heapBytes) {
-    private static final int FIELDS = 5;
+    private static final int FIELDS = 6;
 
     static String ownRelease() {
         try (InputStream packaged =
@@ -41,17 +40,19 @@ public record NodeHeader(String life, int level, String release, String name, St
         List<String> fields = Stream.of(header.split(",", -1))
                 .map(field -> URLDecoder.decode(field, StandardCharsets.UTF_8))
                 .toList();
-        if (fields.size() < FIELDS || !fields.get(1).matches("[0-9]{1,9}")) {
+        if (fields.size() < FIELDS
+                || !fields.get(1).matches("[0-9]{1,9}")
+                || !fields.get(5).matches("[0-9]{1,18}")) {
             throw ErrorCode.INVALID.error("Invalid description of a node: " + header);
         }
-        boolean tellsHeap = fields.size() > FIELDS && fields.get(FIELDS).matches("[0-9]{1,18}");
+
         return new NodeHeader(
                 fields.get(0),
                 Integer.parseInt(fields.get(1)),
                 fields.get(2),
                 fields.get(3),
                 fields.get(4),
-                tellsHeap ? Long.parseLong(fields.get(FIELDS)) : 0);
+                Long.parseLong(fields.get(5)));
     }
 
     public String toHeader() {

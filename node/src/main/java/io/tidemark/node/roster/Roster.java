@@ -81,7 +81,7 @@ public final class Roster implements Membership {
         boolean listened = clock.since(listeningSinceNanos).compareTo(levelDelay) >= 0;
         smallestServerHeapBytes = present().stream()
                 .map(Member::nodeHeader)
-                .filter(node -> node.serves() && node.heapBytes() > 0)
+                .filter(NodeHeader::serves)
                 .mapToLong(NodeHeader::heapBytes)
                 .reduce(Runtime.getRuntime().maxMemory(), Math::min);
         agreedLevel = listened ? lowestLevelHeard() : Math.min(storeLevel, lowestLevelHeard());
@@ -99,7 +99,7 @@ public final class Roster implements Membership {
                 .reduce(own.level(), Math::min);
     }
 
-    /** A node of release 0.4.0 may ask for less, but can read as much. */
+    /** A node of release 0.5.0 may ask for less, but can read as much. */
     private static int levelOf(NodeHeader node) {
         return Math.max(FeatureLevel.LEAST, node.level());
     }

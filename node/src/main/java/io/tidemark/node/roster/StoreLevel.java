@@ -14,7 +14,7 @@ public final class StoreLevel {
     private static final byte[] EMPTY = new Envelope("TMFL", 1).seal(new byte[0]);
 
     private final ObjectStore store;
-    private volatile int known = FeatureLevel.LEAST;
+    private volatile int known = FeatureLevel.FIRST;
 
     public StoreLevel(ObjectStore store) {
         this.store = store;

@@ -11,18 +11,17 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class RosterTest {
-    private static final NodeHeader OLD_WORKER = new NodeHeader("a", 3, "0.4.0", "wörker, one", "", 0);
-    private static final NodeHeader NEW_SERVER = new NodeHeader("b", 4, "0.5.0", "other", "http://other", 0);
+    private static final NodeHeader OLD_WORKER = new NodeHeader("a", 5, "0.5.0", "wörker, one", "", 0);
+    private static final NodeHeader NEW_SERVER = new NodeHeader("b", 6, "0.6.0", "other", "http://other", 0);
 
     private long seconds;
     private final Roster roster =
-            new Roster(new Clock(), new NodeHeader("c", 4, "0.5.0", "own", "http://own", 0), 4, Duration.ofSeconds(60));
+            new Roster(new Clock(), new NodeHeader("c", 6, "0.6.0", "own", "http://own", 0), 6, Duration.ofSeconds(60));
 
     @Test
     void theSmallestHeapIsThatOfAServer() {
-        roster.heard(new NodeHeader("w", 4, "0.5.0", "worker", "", 1000).toHeader());
-        roster.heard("o,3,0.4.0,older,http%3A%2F%2Folder");
-        roster.heard(new NodeHeader("s", 4, "0.5.0", "small", "http://small", 2000).toHeader());
+        roster.heard(new NodeHeader("w", 6, "0.6.0", "worker", "", 1000).toHeader());
+        roster.heard(new NodeHeader("s", 6, "0.6.0", "small", "http://small", 2000).toHeader());
         assertThat(roster.smallestServerHeapBytes()).isEqualTo(2000);
     }
 
@@ -31,23 +30,23 @@ class RosterTest {
         pass(59, NEW_SERVER);
         assertThat(roster.agreedLevel())
                 .as("it has not listened for long enough")
-                .isEqualTo(3);
+                .isEqualTo(5);
         pass(100, NEW_SERVER, OLD_WORKER);
         pass(59, NEW_SERVER);
-        assertThat(roster.agreedLevel()).isEqualTo(3);
+        assertThat(roster.agreedLevel()).isEqualTo(5);
         pass(1, NEW_SERVER);
-        assertThat(roster.agreedLevel()).isEqualTo(4);
+        assertThat(roster.agreedLevel()).isEqualTo(6);
         roster.heard(OLD_WORKER.toHeader());
-        assertThat(roster.agreedLevel()).isEqualTo(3);
+        assertThat(roster.agreedLevel()).isEqualTo(5);
     }
 
     @Test
     void aLevelThatTheStoreHasHoldsAtOnceUntilAnOlderNodeCalls() {
-        roster.startAt(4);
-        assertThat(roster.agreedLevel()).isEqualTo(4);
+        roster.startAt(6);
+        assertThat(roster.agreedLevel()).isEqualTo(6);
 
-        roster.heard(new NodeHeader("d", 1, "0.4.0", "held at level 1", "", 0).toHeader());
-        assertThat(roster.agreedLevel()).isEqualTo(3);
+        roster.heard(new NodeHeader("d", 3, "0.5.0", "held at level 3", "", 0).toHeader());
+        assertThat(roster.agreedLevel()).isEqualTo(5);
     }
 
     @Test
@@ -55,7 +54,7 @@ class RosterTest {
         pass(100, OLD_WORKER);
         seconds += 600;
         pass(1);
-        assertThat(roster.agreedLevel()).isEqualTo(3);
+        assertThat(roster.agreedLevel()).isEqualTo(5);
     }
 
     @Test
@@ -63,7 +62,7 @@ class RosterTest {
         pass(10, NEW_SERVER);
         pass(10);
         assertThat(roster.expects("http://other")).isTrue();
-        pass(2, new NodeHeader("d", 4, "0.5.0", "next", "http://next", 0));
+        pass(2, new NodeHeader("d", 6, "0.6.0", "next", "http://next", 0));
         assertThat(roster.expects("http://other")).isFalse();
         assertThat(roster.expects("http://next")).isTrue();
         pass(601);

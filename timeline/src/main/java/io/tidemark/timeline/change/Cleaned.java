@@ -1,6 +1,6 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableState;
@@ -18,7 +18,7 @@ public record Cleaned(
         long voidBefore,
         List<Long> expiredFiles,
         List<String> voidedFiles,
-        @Since(Cleaned.LISTS_LEVEL) int list)
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int list)
         implements Change {
     public static final int LISTS_LEVEL = 5;
 

@@ -1,6 +1,5 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.TableState;
 
 /**
@@ -8,7 +7,6 @@ import io.tidemark.timeline.state.TableState;
  *
  * @param request names it and all its copies
  */
-@Since(CommitRejected.FEATURE_LEVEL)
 public record CommitRejected(String request) implements Change {
     public static final int FEATURE_LEVEL = 4;
 

@@ -1,16 +1,14 @@
 package io.tidemark.timeline.change;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Since;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.Event;
-import io.tidemark.timeline.state.FilePage;
 import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Ledger;
-import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
@@ -38,8 +36,8 @@ public record Committed(
         Map<Integer, VectorRef> vectors,
         SnapshotTerms terms,
         boolean registers,
-        @Since(ReceiptRun.FEATURE_LEVEL) long filesJudgedAt,
-        @Since(FilePage.FEATURE_LEVEL) @Nullable StagedParts staged)
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long filesJudgedAt,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StagedParts staged)
         implements Change {
     private static final int MOST_PARTS_OF_A_SMALL_COMMIT = 1000;
 

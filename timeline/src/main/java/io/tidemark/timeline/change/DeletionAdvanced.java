@@ -1,6 +1,5 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
@@ -8,7 +7,6 @@ import java.util.List;
 import java.util.Objects;
 
 /** A deletion has searched the files below an id. */
-@Since(Deletion.FEATURE_LEVEL)
 public record DeletionAdvanced(long pin, long below, List<Deletion.Found> found) implements Change {
 
     @Override

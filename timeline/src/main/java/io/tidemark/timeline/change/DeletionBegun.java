@@ -1,7 +1,6 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Pin;
@@ -9,7 +8,6 @@ import io.tidemark.timeline.state.TableState;
 import java.util.OptionalLong;
 
 /** Begins a deletion of the rows that match at this record's instant. */
-@Since(Deletion.FEATURE_LEVEL)
 public record DeletionBegun(Deletion deletion, long receiptsJudgedAt) implements Change {
 
     /** A repeat gets the instant at which the deletion ended, or else that of its pin. */

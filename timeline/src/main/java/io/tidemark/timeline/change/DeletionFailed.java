@@ -1,12 +1,10 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Objects;
 
 /** Ends a deletion with no effect. The ledger forgets in time when it failed, but keeps for good that it did. */
-@Since(DeletionFailed.FEATURE_LEVEL)
 public record DeletionFailed(long pin) implements Change {
 
     public static final int FEATURE_LEVEL = 5;

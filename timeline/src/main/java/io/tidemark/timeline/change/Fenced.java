@@ -1,6 +1,6 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
@@ -14,8 +14,9 @@ import io.tidemark.timeline.state.TableState;
  */
 public record Fenced(
         String url,
-        @Since(Fenced.SKIP_LEVEL) long skipFrom,
-        @Since(Fenced.SKIP_LEVEL) long skipTo) implements Change {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long skipFrom,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long skipTo)
+        implements Change {
     public static final int SKIP_LEVEL = 4;
 
     public Fenced(String url) {

@@ -1,6 +1,5 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FilePage;
 import io.tidemark.timeline.state.PackedFiles;
@@ -15,7 +14,6 @@ import java.util.List;
  * @param firstId of the packed files
  * @param erases a page that it replaces has the path of an expired file
  */
-@Since(FilePage.FEATURE_LEVEL)
 public record FilesPacked(long asOf, long fromId, long toId, long firstId, PackedFiles files, boolean erases)
         implements Change {
     /** The range must have files, and cut through no page. */

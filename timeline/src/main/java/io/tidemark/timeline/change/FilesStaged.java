@@ -1,7 +1,6 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.FilePage;
 import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.PackedFiles;
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param files null to give the intake up
  */
-@Since(FilePage.FEATURE_LEVEL)
 public record FilesStaged(
         long owner, Intake.Plan plan, int number, @Nullable PackedFiles files) implements Change {
     @Override

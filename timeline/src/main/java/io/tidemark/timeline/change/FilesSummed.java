@@ -1,6 +1,6 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
@@ -8,7 +8,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Files that others wrote get their block sums, and some their first digest, by file id. No answer changes. */
-@Since(FilesSummed.FEATURE_LEVEL)
 public record FilesSummed(long pin, Map<Long, Sums> files) implements Change {
     public static final int FEATURE_LEVEL = 3;
 
@@ -22,7 +21,9 @@ public record FilesSummed(long pin, Map<Long, Sums> files) implements Change {
     public record Sums(
             @Nullable String digest,
             String location,
-            @Since(LEVEL_OF_ONE_PASS) @Nullable String etag) {
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String etag) {
         /** The file as it is if a repair has changed it meanwhile. */
         ParquetSource addedTo(ParquetSource file) {
             if (file.digest() != null) {

@@ -1,8 +1,8 @@
 package io.tidemark.timeline.change;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
-import io.tidemark.core.Since;
 import io.tidemark.format.run.Included;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.IndexTerms;
@@ -33,7 +33,7 @@ public record IndexPlanned(
         List<String> columns,
         @Nullable Layout layout,
         long maxRowsPerSecond,
-        @Since(1) @Nullable List<String> include)
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> include)
         implements Change {
     public IndexPlanned {
         include = include == null || include.isEmpty() ? null : include;

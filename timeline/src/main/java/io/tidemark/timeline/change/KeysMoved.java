@@ -1,13 +1,11 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.Stamp;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
 import java.util.List;
 
 /** Gives commits of the tail copies of their keys. The originals share their objects with index entries, which may then go. */
-@Since(KeysMoved.FEATURE_LEVEL)
 public record KeysMoved(long pin, List<TailCommit> commits) implements Change {
     public static final int FEATURE_LEVEL = 3;
 

@@ -1,6 +1,6 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.format.run.Cut;
 import io.tidemark.format.run.Run;
 import io.tidemark.timeline.state.Coverage;
@@ -20,7 +20,7 @@ public record MergeBegun(
         long index,
         List<Long> inputs,
         List<Cut> cuts,
-        @Since(ErasedEntries.FEATURE_LEVEL) @Nullable Map<Long, ErasedEntries> erased)
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, ErasedEntries> erased)
         implements Change {
     @Override
     public Verdict decide(TableState state) {

@@ -1,13 +1,11 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
 import java.util.Map;
 import java.util.Objects;
 
 /** Sets {@link Following#reusedNames}. */
-@Since(4)
 public record NamesReused(Map<String, Following.Reuse> names) implements Change {
     @Override
     public Verdict decide(TableState state) {

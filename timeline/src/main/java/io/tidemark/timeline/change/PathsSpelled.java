@@ -1,6 +1,6 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
 import java.util.Map;
@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param spellings by id, of the live files whose path is not their location
  * @param memory if the table had spellings by an earlier rule, its {@link Following.Notes#memory} with the new one
  */
-@Since(4)
 public record PathsSpelled(
-        Map<Long, Long> spellings, @Since(5) @Nullable String memory) implements Change {
+        Map<Long, Long> spellings,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String memory) implements Change {
     @Override
     public Verdict decide(TableState state) {
         return Verdict.recordIf(

@@ -1,12 +1,10 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
 
 /** A damaged piece has been sorted again. It has the same files, so the segment's cuts and merged ranges still hold. */
-@Since(PieceReplaced.FEATURE_LEVEL)
 public record PieceReplaced(long index, long segment, Segment.Piece piece) implements Change {
     public static final int FEATURE_LEVEL = 2;
 

@@ -1,6 +1,5 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.TableHeader;
 import java.util.Map;
 import java.util.Objects;
@@ -11,7 +10,6 @@ import java.util.TreeMap;
  *
  * @param before the values that those were worked out from
  */
-@Since(PropertyChanges.FEATURE_LEVEL)
 public record PropertyChanges(Map<String, String> before, Map<String, String> set) {
     public static final int FEATURE_LEVEL = 5;
 

@@ -1,13 +1,11 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.ReceiptKey;
 import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 
 /** Takes receipts of files out of the state, since a new run has them and those of the runs that it replaces. */
-@Since(ReceiptRun.FEATURE_LEVEL)
 public record ReceiptsArchived(long pin, List<ReceiptKey> moved, List<ReceiptRun> replaced, ReceiptRun run)
         implements Change {
     @Override

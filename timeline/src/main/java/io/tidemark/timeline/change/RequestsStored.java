@@ -1,12 +1,9 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
-import io.tidemark.timeline.state.Receipt;
 import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.TableState;
 
 /** A new run has the recent receipts from one instant up to its own. */
-@Since(Receipt.FEATURE_LEVEL)
 public record RequestsStored(long pin, long from, ReceiptRun run) implements Change {
     @Override
     public Verdict decide(TableState state) {

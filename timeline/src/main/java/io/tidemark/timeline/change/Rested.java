@@ -1,7 +1,7 @@
 package io.tidemark.timeline.change;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Leader;
@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sourceMark see {@link Leader}
  */
-public record Rested(@Since(4) @Nullable String sourceMark) implements Change {
+public record Rested(
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sourceMark) implements Change {
     @Override
     public Verdict decide(TableState state) {
         if (!state.pins().isEmpty() || state.indexes().values().stream().anyMatch(Index::building)) {

@@ -1,6 +1,5 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.Event;
@@ -24,7 +23,6 @@ import java.util.TreeMap;
  * @param vectorPin the right to write vectors
  * @param vectors by file id, those that grew
  */
-@Since(Deletion.FEATURE_LEVEL)
 public record RowsDeleted(long pin, long vectorPin, long stamp, Map<Long, VectorRef> vectors) implements Change {
 
     private static final int MOST_VECTORS_OF_A_SMALL_RECORD = 1000;

@@ -2,7 +2,6 @@ package io.tidemark.timeline.change;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Writers;
@@ -23,8 +22,8 @@ public record SnapshotTerms(
         Map<String, String> summary,
         @Nullable Long unchangedSince,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Writer writer,
-        @Since(PropertyChanges.FEATURE_LEVEL) @Nullable PropertyChanges properties,
-        @Since(SnapshotTerms.LEVEL_OF_KEY_CHECKS) @Nullable Long keysComparedThrough) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PropertyChanges properties,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long keysComparedThrough) {
     public static final int LEVEL_OF_KEY_CHECKS = 5;
     public static final SnapshotTerms NONE = new SnapshotTerms(0, Map.of(), null);
 

@@ -1,11 +1,9 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.TableState;
 import java.util.Objects;
 
 /** Sets {@link Following#doubtedThrough}. */
-@Since(5)
 public record SnapshotsDoubted(long through) implements Change {
     @Override
     public Verdict decide(TableState state) {

@@ -1,6 +1,6 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeleteLogShard;
@@ -8,7 +8,6 @@ import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.DeleteLogRun;
 import io.tidemark.timeline.state.Event;
-import io.tidemark.timeline.state.FilePage;
 import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Intake;
@@ -35,7 +34,8 @@ import org.pcollections.TreePMap;
 public record SnapshotsFollowed(
         List<Step> steps,
         @Nullable Vectors vectors,
-        @Since(4) @Nullable List<Integer> unappliedKey) implements Change {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> unappliedKey)
+        implements Change {
     public static final int LEVEL_OF_LASTING_TIMES = 5;
 
     public SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) {
@@ -52,7 +52,7 @@ public record SnapshotsFollowed(
             long sinceMillis,
             List<Added> added,
             List<Long> removed,
-            @Since(FilePage.FEATURE_LEVEL) int stagedPages) {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int stagedPages) {
         public Step(SourceSnapshot snapshot, long sinceMillis, List<Added> added, List<Long> removed) {
             this(snapshot, sinceMillis, added, removed, 0);
         }
@@ -70,10 +70,11 @@ public record SnapshotsFollowed(
             long pin,
             long firstInstant,
             Map<Long, VectorRef> byFile,
-            @Since(4) @Nullable Doubted doubted) {}
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Doubted doubted) {}
 
     /** Rows that have the hash of a key which the source has deleted, for the delete log. */
-    @Since(4)
     public record Doubted(List<Column> key, List<DeleteLogShard> shards) {}
 
     @Override

@@ -1,6 +1,5 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.TreeSet;
  *
  * @param expiredFiles those that only lost snapshots have
  */
-@Since(5)
 public record SnapshotsLost(List<Long> instants, List<Long> expiredFiles) implements Change {
     @Override
     public Verdict decide(TableState state) {

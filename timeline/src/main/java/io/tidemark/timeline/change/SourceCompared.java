@@ -1,11 +1,9 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.TableState;
 import java.util.Objects;
 
 /** Sets {@link Following#comparedAt}. */
-@Since(4)
 public record SourceCompared(long instant) implements Change {
     @Override
     public Verdict decide(TableState state) {

@@ -1,12 +1,10 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
 import java.util.Objects;
 
 /** Replaces what a followed table keeps about its source's columns. */
-@Since(4)
 public record SourceNoted(Following.Notes notes) implements Change {
     @Override
     public Verdict decide(TableState state) {

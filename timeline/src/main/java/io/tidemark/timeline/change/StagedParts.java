@@ -2,8 +2,6 @@ package io.tidemark.timeline.change;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Since;
-import io.tidemark.timeline.state.FilePage;
 import io.tidemark.timeline.state.ReceiptKey;
 import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.TableState;
@@ -18,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param receipts of those files, or null if its claim has them
  * @param claimed tells those receipts. Only the sequencer that decides the commit has it.
  */
-@Since(FilePage.FEATURE_LEVEL)
 public record StagedParts(
         long pin,
         int pages,

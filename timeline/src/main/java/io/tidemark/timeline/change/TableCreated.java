@@ -1,6 +1,6 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.core.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
@@ -12,7 +12,7 @@ import io.tidemark.timeline.state.TableState;
  */
 public record TableCreated(
         TableHeader header,
-        @Since(TableCreated.SUCCESSION_LEVEL) long firstInstant) implements Change {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long firstInstant) implements Change {
     /** Once a table is at this level, its name and one of its instants never mean another table. */
     public static final int SUCCESSION_LEVEL = 5;
 

@@ -1,7 +1,6 @@
 package io.tidemark.timeline.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.tidemark.core.Since;
 import io.tidemark.format.run.Run;
 import java.util.Arrays;
 import java.util.Collections;
@@ -25,7 +24,7 @@ public record Coverage(
         long nextRunId,
         IdSet debt,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) TreePMap<Long, Merge> merges,
-        @Since(ErasedEntries.FEATURE_LEVEL) @Nullable TreePMap<Long, ErasedEntries> erased) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TreePMap<Long, ErasedEntries> erased) {
     static final Coverage EMPTY = new Coverage(TreePMap.empty(), 0, IdSet.EMPTY, TreePMap.empty(), null);
 
     public Coverage {

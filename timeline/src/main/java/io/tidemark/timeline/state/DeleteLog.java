@@ -1,6 +1,6 @@
 package io.tidemark.timeline.state;
 
-import io.tidemark.core.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeleteLogShard;
 import java.util.List;
@@ -25,7 +25,7 @@ public record DeleteLog(
         long floor,
         TreePMap<Long, Long> behind,
         TreePMap<Long, DeleteLogRun> runs,
-        @Since(4) @Nullable List<Column> sourceKey) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Column> sourceKey) {
     public static DeleteLog empty(long through, long fileIds) {
         return new DeleteLog(through, fileIds, through, TreePMap.empty(), TreePMap.empty(), null);
     }

@@ -1,6 +1,6 @@
 package io.tidemark.timeline.state;
 
-import io.tidemark.core.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.store.Slice;
 import java.util.List;
 import java.util.Map;
@@ -17,14 +17,13 @@ import org.jspecify.annotations.Nullable;
  * @param searchedBelow the files with lower ids have been searched
  * @param author the name of the token that began it
  */
-@Since(Deletion.FEATURE_LEVEL)
 public record Deletion(
         String requestId,
         RowCondition condition,
         @Nullable RowCondition probe,
         long searchedBelow,
         List<Found> found,
-        @Since(Deletion.LEVEL_OF_AUTHORS) @Nullable String author) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String author) {
 
     public static final int FEATURE_LEVEL = 4;
     public static final int LEVEL_OF_AUTHORS = 5;

@@ -1,7 +1,5 @@
 package io.tidemark.timeline.state;
 
-import io.tidemark.core.Since;
-
 /**
  * An index has no entries for exactly those rows of a file that its vector kills by an instant.
  *
@@ -9,7 +7,6 @@ import io.tidemark.core.Since;
  * @param rows how many they are
  * @param timeMillis when the file was last looked at for such rows
  */
-@Since(ErasedEntries.FEATURE_LEVEL)
 public record ErasedEntries(long through, int rows, long timeMillis) {
     public static final int FEATURE_LEVEL = 4;
 }

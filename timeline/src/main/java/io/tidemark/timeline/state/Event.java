@@ -1,7 +1,6 @@
 package io.tidemark.timeline.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.tidemark.core.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,7 @@ public record Event(
         long rows,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long behindMillis,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String caller,
-        @Since(4) long backupInstant) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long backupInstant) {
     public enum Kind {
         CREATE,
         COMMIT,
@@ -38,9 +37,7 @@ public record Event(
         FAIL,
         DROP_INDEX,
         FENCE,
-        @Since(4)
         RESTORE,
-        @Since(Deletion.FEATURE_LEVEL)
         DELETE
     }
 }

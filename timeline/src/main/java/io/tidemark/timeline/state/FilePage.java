@@ -1,7 +1,7 @@
 package io.tidemark.timeline.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.Envelope;
-import io.tidemark.core.Since;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,7 +21,6 @@ import org.pcollections.TreePSet;
  * @param packed null only inside a checkpoint, which keeps it in an object of its own
  * @param removals those since it was packed that left the files packed, or null for none
  */
-@Since(FilePage.FEATURE_LEVEL)
 public record FilePage(
         long packedAt,
         int checksum,
@@ -31,12 +30,11 @@ public record FilePage(
 
         TreePSet<Integer> expired,
         @Nullable PackedFiles packed,
-        @Since(FilePage.LEVEL_OF_REMOVALS) @Nullable List<Removal> removals) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Removal> removals) {
     public static final int FEATURE_LEVEL = 4;
     public static final int LEVEL_OF_REMOVALS = 5;
 
     /** @param places the words of a bit set */
-    @Since(LEVEL_OF_REMOVALS)
     public record Removal(long instant, List<Long> places) {
         boolean takes(int place) {
             return place / Long.SIZE < places.size() && (places.get(place / Long.SIZE) & (1L << place)) != 0;

@@ -1,7 +1,7 @@
 package io.tidemark.timeline.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.tidemark.core.Since;
 import io.tidemark.format.tail.PartKeys;
 import java.util.AbstractCollection;
 import java.util.BitSet;
@@ -39,8 +39,8 @@ public record FileSet(
         long nextId,
         Totals live,
         Totals stored,
-        @Since(FilePage.FEATURE_LEVEL) @Nullable TreePMap<Long, FilePage> paged,
-        @Since(FilePage.FEATURE_LEVEL) @Nullable TreePMap<Long, Intake> intakes) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TreePMap<Long, FilePage> paged,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TreePMap<Long, Intake> intakes) {
     /** A row's address has 32 bits for its file. The ids above these are for the commit that crosses the line, and for compaction. */
     public static final long MOST_IDS = 4_000_000_000L;
 

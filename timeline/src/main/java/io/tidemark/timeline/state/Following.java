@@ -1,7 +1,7 @@
 package io.tidemark.timeline.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Since;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
@@ -32,13 +32,13 @@ public record Following(
         @Nullable SourceSnapshot position,
         TreePMap<Long, Provenance> provenances,
         @Nullable String problem,
-        @Since(4) boolean spelled,
-        @Since(4) long comparedAt,
-        @Since(4) @Nullable Map<String, Reuse> reusedNames,
-        @Since(4) @Nullable Notes notes,
-        @Since(4) @Nullable List<Integer> unappliedKey,
-        @Since(5) @Nullable List<Long> lost,
-        @Since(5) long doubtedThrough) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean spelled,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long comparedAt,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Reuse> reusedNames,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Notes notes,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> unappliedKey,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> lost,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long doubtedThrough) {
     /** In a {@link Reuse}, until the table has caught up and the instant is known. */
     public static final long PENDING = Long.MAX_VALUE;
 

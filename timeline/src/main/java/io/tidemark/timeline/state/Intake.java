@@ -1,6 +1,5 @@
 package io.tidemark.timeline.state;
 
-import io.tidemark.core.Since;
 import org.pcollections.TreePMap;
 
 /**
@@ -8,7 +7,6 @@ import org.pcollections.TreePMap;
  *
  * @param pages by number, from 0. The ids in each have no gaps.
  */
-@Since(FilePage.FEATURE_LEVEL)
 public record Intake(Plan plan, TreePMap<Integer, FilePage> pages) {
     /** The owner of a followed table's intake, which outlasts a takeover. Any other is a pin, and ends with it. */
     public static final long FOLLOWER = 0;

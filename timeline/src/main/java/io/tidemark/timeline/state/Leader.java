@@ -1,6 +1,6 @@
 package io.tidemark.timeline.state;
 
-import io.tidemark.core.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +15,7 @@ public record Leader(
         long epoch,
         boolean resting,
         @Nullable Takeover lastTakeover,
-        @Since(4) @Nullable String sourceMark) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sourceMark) {
     /**
      * One sequencer's place going to the next.
      *

@@ -1,7 +1,7 @@
 package io.tidemark.timeline.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Since;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.UploadName;
 import java.nio.charset.StandardCharsets;
@@ -30,8 +30,8 @@ public record Ledger(
         long voidBefore,
         TreePMap<Long, Long> marks,
         Writers writers,
-        @Since(ReceiptRun.FEATURE_LEVEL) @Nullable List<ReceiptRun> archive,
-        @Since(Receipt.FEATURE_LEVEL) @Nullable List<ReceiptRun> recentRuns) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<ReceiptRun> archive,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<ReceiptRun> recentRuns) {
     private static final int MAX_REQUEST_ID_LENGTH = 1024;
 
     static final Ledger EMPTY = new Ledger(Receipts.EMPTY, Receipts.EMPTY, 0, TreePMap.empty(), Writers.NONE);

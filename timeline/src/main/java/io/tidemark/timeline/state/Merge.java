@@ -1,6 +1,6 @@
 package io.tidemark.timeline.state;
 
-import io.tidemark.core.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.format.run.Cut;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.Shard;
@@ -27,7 +27,7 @@ public record Merge(
         long[] dropped,
         List<Cut> cuts,
         TreePMap<Integer, List<Shard>> ranges,
-        @Since(ErasedEntries.FEATURE_LEVEL) @Nullable Map<Long, ErasedEntries> erased) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, ErasedEntries> erased) {
     public Map<Long, ErasedEntries> erasing() {
         return Objects.requireNonNullElse(erased, Map.of());
     }

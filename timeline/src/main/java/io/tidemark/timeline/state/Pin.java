@@ -1,6 +1,6 @@
 package io.tidemark.timeline.state;
 
-import io.tidemark.core.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,7 @@ public record Pin(
         Kind kind,
         long fileIds,
         long settledThrough,
-        @Since(Deletion.FEATURE_LEVEL) @Nullable Deletion deletion) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Deletion deletion) {
 
     public Pin(long id, Kind kind, long fileIds, long settledThrough) {
         this(id, kind, fileIds, settledThrough, null);
@@ -43,10 +43,8 @@ public record Pin(
         /** Only in logs of version 0.1.0. */
         PACK,
         /** Of a read that any server may run, so it outlasts a takeover. */
-        @Since(2)
         LEASED,
         /** Has a {@link Deletion}, with which the next sequencer goes on. */
-        @Since(Deletion.FEATURE_LEVEL)
         DELETE
     }
 }

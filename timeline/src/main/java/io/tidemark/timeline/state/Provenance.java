@@ -1,6 +1,6 @@
 package io.tidemark.timeline.state;
 
-import io.tidemark.core.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 
 /**
  * What tells a source's entries of one file apart, and decides which delete files apply to which data files.
@@ -10,7 +10,9 @@ import io.tidemark.core.Since;
  * @param spelling a hash of its path as the source wrote it, or 0 if that is its location
  */
 public record Provenance(
-        long sequence, String partition, @Since(4) long spelling) {
+        long sequence,
+        String partition,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long spelling) {
     public Provenance(long sequence, String partition) {
         this(sequence, partition, 0);
     }

@@ -1,10 +1,8 @@
 package io.tidemark.timeline.state;
 
-import io.tidemark.core.Since;
 import java.util.Comparator;
 
 /** A name's digest in {@link Receipts}. Its last 128 bits stand for it on the store, and give the order. */
-@Since(ReceiptRun.FEATURE_LEVEL)
 public record ReceiptKey(int bucket, long high, long low) {
     public static final Comparator<ReceiptKey> ORDER =
             Comparator.comparingLong(ReceiptKey::high).thenComparingLong(ReceiptKey::low);

@@ -1,13 +1,10 @@
 package io.tidemark.timeline.state;
 
-import io.tidemark.core.Since;
-
 /**
  * An object with the sorted digests of files that can never be committed again.
  *
  * @param before all of them were committed or voided before this instant. Where that is above the ledger's {@code voidBefore}, the commit just before it brought them all.
  */
-@Since(ReceiptRun.FEATURE_LEVEL)
 public record ReceiptRun(String location, long count, long before) {
     public static final int FEATURE_LEVEL = 3;
 }

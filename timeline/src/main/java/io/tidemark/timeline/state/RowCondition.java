@@ -1,6 +1,6 @@
 package io.tidemark.timeline.state;
 
-import io.tidemark.core.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.run.IndexSpec;
 import java.io.BufferedInputStream;
@@ -26,11 +26,10 @@ import org.jspecify.annotations.Nullable;
  * @param packed stands for many ranges, deflated and in Base64. Every server holds a deletion's condition until it ends,
  *     and as a list it takes thirty times the heap of its request.
  */
-@Since(Deletion.FEATURE_LEVEL)
 public record RowCondition(
         IndexSpec keys,
         List<Range> ranges,
-        @Since(RowCondition.LEVEL_OF_PACKING) @Nullable String packed) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String packed) {
     static final int LEVEL_OF_PACKING = 5;
 
     private static final int MOST_UNPACKED = 2;

@@ -1,7 +1,7 @@
 package io.tidemark.timeline.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Since;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -13,7 +13,9 @@ import java.util.stream.Collectors;
  * @param table {@code namespace.name}, or the Delta table's URI
  */
 public record SourceName(
-        String catalog, String table, @Since(4) boolean delta) {
+        String catalog,
+        String table,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean delta) {
     private static final Pattern LEVEL = Pattern.compile("`((?:[^`]|``)++)`|[^.`][^.]*");
 
     public SourceName(String catalog, String table) {

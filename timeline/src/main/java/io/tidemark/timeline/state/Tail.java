@@ -1,8 +1,8 @@
 package io.tidemark.timeline.state;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.tidemark.core.Since;
 import io.tidemark.format.tail.PartKeys;
 import java.util.Collection;
 import java.util.List;
@@ -25,7 +25,7 @@ public record Tail(
         @JsonProperty("settledThrough") long foldedThrough,
         @JsonProperty("settledFileIds") long foldedFileIds,
         DeleteLog log,
-        @Since(3) @Nullable Stamp keysMoved) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Stamp keysMoved) {
     static final Tail EMPTY = new Tail(TreePMap.empty(), 0, 0, 0, DeleteLog.empty(0, 0), null);
 
     public Tail {

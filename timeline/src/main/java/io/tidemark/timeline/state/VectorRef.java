@@ -1,6 +1,6 @@
 package io.tidemark.timeline.state;
 
-import io.tidemark.core.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.store.Slice;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,7 @@ public record VectorRef(
         Slice slice,
         int deadRows,
         long sinceMillis,
-        @Since(Deletion.FEATURE_LEVEL) long deletedAt) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long deletedAt) {
 
     public VectorRef(Slice slice, int deadRows, long sinceMillis) {
         this(slice, deadRows, sinceMillis, 0);

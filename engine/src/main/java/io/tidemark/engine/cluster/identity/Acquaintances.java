@@ -60,7 +60,16 @@ public final class Acquaintances {
         });
     }
 
-    /** A worker of release 0.4.0 turns a voucher down, and so does one that has not reached the same server. */
+    /** Whether the node there has shown that it uses another store. */
+    public boolean isStranger(String url) {
+        try {
+            return meet(url).isEmpty();
+        } catch (TidemarkException unanswered) {
+            return false;
+        }
+    }
+
+    /** A worker that has not reached the same server turns a voucher down. */
     public byte[] askForPieces(String url, Duration timeout, Call call) {
         long startNanos = scheduler.nanoTime();
         CompletableFuture<Verdict> meeting = meetings.get(url);

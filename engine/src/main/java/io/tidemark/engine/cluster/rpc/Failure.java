@@ -5,7 +5,6 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.NoRoomException;
-import io.tidemark.core.Since;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,6 @@ public record Failure(
      * @param fault what a store did, or null if the object was too large for the heap
      * @param object the one that was to be read
      */
-    @Since(4)
     public record Cause(
             StoreFault.@Nullable Kind fault, @Nullable String object) {
         private static @Nullable Cause of(TidemarkException error) {

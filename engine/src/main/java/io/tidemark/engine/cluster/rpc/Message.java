@@ -2,7 +2,6 @@ package io.tidemark.engine.cluster.rpc;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.tidemark.core.Since;
 import io.tidemark.engine.Transport;
 import io.tidemark.engine.isolation.Room;
 import io.tidemark.engine.task.Lane;
@@ -40,13 +39,11 @@ public sealed interface Message {
     record Ping(String tableId) implements Message {}
 
     /** A {@link Ping} for several tables. The reply is {@link Instants}. */
-    @Since(PingAll.FEATURE_LEVEL)
     record PingAll(List<String> tableIds) implements Message {
         public static final int FEATURE_LEVEL = 4;
     }
 
     /** @param byTable of those that the receiver sequences */
-    @Since(PingAll.FEATURE_LEVEL)
     record Instants(Map<String, Long> byTable) {}
 
     /** Asks the home of a sleeping table to become its sequencer. */
@@ -61,7 +58,6 @@ public sealed interface Message {
     record Hashes(List<byte[]> sections) {}
 
     /** Waits for the parts that a sequencer is about to commit. The reply is {@link ComingPart.Some}. */
-    @Since(ComingPart.FEATURE_LEVEL)
     record AskParts(String tableId, long after) implements Message {}
 
     /** Workers answer these too. The reply is a {@link Roll}. */
@@ -72,26 +68,21 @@ public sealed interface Message {
      *
      * @param seated reads depend on the receiver's seat in the panel of this generation
      */
-    @Since(4)
     record RollCall(long generation, boolean seated, List<Asked> tables) implements ToPanelist {}
 
     /** @param slot the last that the caller has */
-    @Since(4)
     record Asked(String tableId, long slot) {}
 
     /** Says that a log has come this far. */
-    @Since(4)
     record Announce(String tableId, long slot) implements ToPanelist {}
 
     /** Ends the panel of this generation. */
-    @Since(4)
     record Seal(long generation) implements ToPanelist {}
 
     /**
      * @param life names the process that answers
      * @param leased it has lately found the panel to be the store's latest
      */
-    @Since(4)
     record Roll(String life, boolean sealed, boolean leased, List<End> ends) {}
 
     /**
@@ -100,7 +91,6 @@ public sealed interface Message {
      * @param published that term's last slot
      * @param batches those after the caller's slot, as far as it has them
      */
-    @Since(4)
     record End(long announced, long epoch, long published, List<byte[]> batches) {}
 
     /**
@@ -121,7 +111,6 @@ public sealed interface Message {
     record Report(String worker, long task, Result result) implements Message {}
 
     /** The worker was asked to stop, so its silence is no fault of its tasks. */
-    @Since(5)
     record Stopping(String worker) implements Message {}
 
     /**
@@ -135,7 +124,7 @@ public sealed interface Message {
             int commitsPerSecond,
             boolean upkeepIsBehind,
             long standstillNanos,
-            @Since(Room.FEATURE_LEVEL) @Nullable Map<String, Room> rooms) {
+            @Nullable Map<String, Room> rooms) {
         public Assignments with(Map<String, Room> known) {
             return new Assignments(tasks, commitsPerSecond, upkeepIsBehind, standstillNanos, known);
         }
