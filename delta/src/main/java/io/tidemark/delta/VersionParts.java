@@ -91,7 +91,6 @@ record VersionParts(TableFolder table) {
                         checkpoint,
                         false,
                         Math.min(ROWS_PER_PART, rows - first),
-                        null,
                         first,
                         whence.listed.version(),
                         0))

@@ -106,8 +106,8 @@ final class WarmUp {
 
     private long build(IndexSpec index, List<ParquetSource> files) {
         List<Run> pieces = List.of(
-                piece(files, new IndexFiles(index, files, IndexFiles.Purpose.PIECE, OUTPUT, true)),
-                piece(files.subList(0, 1), new IndexRows(index, files.getFirst(), 0, ROWS_PER_FILE, OUTPUT, true)));
+                piece(files, new IndexFiles(index, files, IndexFiles.Purpose.PIECE, OUTPUT)),
+                piece(files.subList(0, 1), new IndexRows(index, files.getFirst(), 0, ROWS_PER_FILE, OUTPUT)));
         long entries = MergePlan.ranges(pieces, MergePlan.cuts(index.layout(), pieces, RANGES)).stream()
                 .flatMap(range -> perform(new MergeRange(index.layout(), range, List.of(), List.of(), OUTPUT)).stream())
                 .mapToLong(Shard::entries)

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,10 @@ import org.junit.jupiter.api.Test;
  */
 class SchemaTest {
     private static final Path RELEASED = Path.of("src/test/resources/schema");
+
+    /** Release 0.5.0 sends these fields and never reads them, so they could be retired. */
+    private static final Pattern NEVER_READ =
+            Pattern.compile("(ClipPieces: ownMagic|FindMatches: enclosed|SourcePart: added) was .* and is retired.*");
 
     @Test
     void theCodeFitsEveryReleasedSchema() throws Exception {
@@ -41,6 +46,7 @@ class SchemaTest {
             if (level < FeatureLevel.NEWEST || Files.exists(fileOf(level))) {
                 assertThat(current.conflictsWith(released(level), level))
                         .as("against level " + level)
+                        .filteredOn(conflict -> !NEVER_READ.matcher(conflict).matches())
                         .isEmpty();
             }
         }

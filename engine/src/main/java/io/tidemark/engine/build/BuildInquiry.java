@@ -2,10 +2,8 @@ package io.tidemark.engine.build;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.cluster.rpc.Failure;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.parquet.ParquetSource;
@@ -63,7 +61,10 @@ final class BuildInquiry {
     Optional<Proof> proveLasting(TidemarkException setback) {
         boolean lasting = switch (setback.code()) {
             case INVALID, TOO_LARGE, UNAUTHORIZED ->
-                stuckFor(mayBeADenial(setback) ? PATIENCE_WITH_A_DENIAL : PATIENCE_WITH_A_REFUSAL);
+                stuckFor(
+                        StoreFault.is(StoreFault.Kind.DENIED, setback)
+                                ? PATIENCE_WITH_A_DENIAL
+                                : PATIENCE_WITH_A_REFUSAL);
             case INTERNAL -> stuckFor(PATIENCE_WITH_THE_UNEXPLAINED);
             default -> {
                 stuckAt = null;
@@ -71,13 +72,6 @@ final class BuildInquiry {
             }
         };
         return lasting ? Optional.of(new Proof(setback)) : Optional.empty();
-    }
-
-    /** An older worker does not say what kind its refusal is of. */
-    private boolean mayBeADenial(TidemarkException setback) {
-        return StoreFault.is(StoreFault.Kind.DENIED, setback)
-                || (setback.code() == ErrorCode.INVALID
-                        && term.state().header().level() < FeatureLevel.declaredOn(Failure.Cause.class));
     }
 
     /** Faults with progress between them are unrelated, and don't add up. */

@@ -1,5 +1,6 @@
 package io.tidemark.engine.build;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.engine.Storage;
@@ -30,20 +31,18 @@ import java.util.stream.Stream;
  *
  * @param keepers the URL of a worker for each piece, by its location, where one is known
  * @param ranges the numbers of those that are wanted
- * @param ownMagic a worker of release 0.4.0 writes "TMCL" without it, which also marks a store's claim
  */
+@JsonIgnoreProperties("ownMagic")
 public record ClipPieces(
         Layout layout,
         List<MergeSource> sources,
         Map<String, String> keepers,
         List<Cut> cuts,
         List<Integer> ranges,
-        Output output,
-        boolean ownMagic)
+        Output output)
         implements StorageTask<ClipPieces.Written>, WritingTask<ClipPieces.Written> {
 
     private static final Envelope ENVELOPE = new Envelope("TMCG", 1);
-    private static final Envelope OLD_ENVELOPE = new Envelope("TMCL", 1);
 
     record ForRange(List<Clipping> clippings, Map<String, String> keepers) {}
 
@@ -51,7 +50,7 @@ public record ClipPieces(
     record Part(Slice slice, int checksum) {
         ForRange read(ObjectStore store) {
             byte[] sealed = store.read(slice);
-            ByteBuffer body = (OLD_ENVELOPE.begins(sealed) ? OLD_ENVELOPE : ENVELOPE).open(sealed, slice.location());
+            ByteBuffer body = ENVELOPE.open(sealed, slice.location());
             if (checksumOf(sealed) != checksum) {
                 throw new DamagedObjectException(
                         slice.location(), "it holds other clippings than those that were written");

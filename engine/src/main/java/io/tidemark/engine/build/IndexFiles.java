@@ -25,7 +25,6 @@ import org.slf4j.LoggerFactory;
  *
  * @param riders other builds that get their entries from the same pass. One that fails is left out of the result.
  * @param footerPacks where some of the files' footers may be
- * @param byField whether covering entries may be stored by field
  */
 public record IndexFiles(
         IndexSpec index,
@@ -33,9 +32,8 @@ public record IndexFiles(
         Purpose purpose,
         Output output,
         @Nullable List<Rider> riders,
-        @Nullable List<String> footerPacks,
-        boolean byField)
-        implements WritingTask<Shards> {
+        @Nullable List<String> footerPacks)
+        implements WritingTask<Shards>, StoresByField {
     private static final Logger LOG = LoggerFactory.getLogger(IndexFiles.class);
 
     /** Counts rows when their task starts, so the excess over a build's rows is what it did twice. */
@@ -55,8 +53,8 @@ public record IndexFiles(
 
     public record Rider(IndexSpec index, Purpose purpose, Output output) {}
 
-    public IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose purpose, Output output, boolean byField) {
-        this(index, files, purpose, output, null, null, byField);
+    public IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose purpose, Output output) {
+        this(index, files, purpose, output, null, null);
     }
 
     @Override
@@ -96,7 +94,7 @@ public record IndexFiles(
             case SEGMENT, LATER_FILES -> RunUse.FINAL;
         };
         return new Shards(
-                pass.index(wanted.index, byField, use, wanted.output.names(node, "run")),
+                pass.index(wanted.index, use, wanted.output.names(node, "run")),
                 use == RunUse.FINAL ? null : node.pieces().url());
     }
 

@@ -9,12 +9,12 @@ import io.tidemark.store.Slice;
 import java.util.stream.Stream;
 
 /** Writes the entries of one file from one position up to another, as a step towards a backfill's piece. */
-public record IndexRows(IndexSpec index, ParquetSource file, int from, int to, Output output, boolean byField)
-        implements WritingTask<Shards> {
+public record IndexRows(IndexSpec index, ParquetSource file, int from, int to, Output output)
+        implements WritingTask<Shards>, StoresByField {
     @Override
     public Shards run(NodeContext node) {
         node.metrics().counter(IndexFiles.BACKFILL_ROWS).increment(to - from);
-        return new Shards(node.runWriter().indexRows(index, byField, file, from, to, output.names(node, "run")));
+        return new Shards(node.runWriter().indexRows(index, file, from, to, output.names(node, "run")));
     }
 
     @Override

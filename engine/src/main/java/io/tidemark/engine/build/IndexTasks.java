@@ -16,7 +16,6 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.StoredRun;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +31,7 @@ public final class IndexTasks {
         List<ParquetSource> sources = files.stream().map(DataFile::source).toList();
         CompletableFuture<Shards> writing = files.isEmpty()
                 ? CompletableFuture.completedFuture(new Shards(List.of()))
-                : job.run(new IndexFiles(index, sources, purpose, job.output(), byField(job)), group);
+                : job.run(new IndexFiles(index, sources, purpose, job.output()), group);
         return writing.thenApply(written -> runOf(files, written));
     }
 
@@ -53,22 +52,13 @@ public final class IndexTasks {
         return merge(
                 job,
                 group,
-                new MergeRange(index.layout(), range, keepers, enclosures, job.output(), null, shapeOf(job, index)));
+                new MergeRange(index.layout(), range, keepers, enclosures, job.output(), null, EntryShape.of(index)));
     }
 
     public static CompletableFuture<List<Shard>> merge(Job job, TaskGroup group, MergeRange task) {
         return task.range().inputs().isEmpty()
                 ? CompletableFuture.completedFuture(List.of())
                 : job.run(task, group).thenApply(Shards::list);
-    }
-
-    /** Whether the table's feature level lets covering entries be stored by field. */
-    public static boolean byField(Job job) {
-        return job.snapshot().header().level() >= EntryShape.FEATURE_LEVEL;
-    }
-
-    public static @Nullable EntryShape shapeOf(Job job, IndexSpec index) {
-        return EntryShape.of(index, byField(job));
     }
 
     public static long coveredRows(List<Run> runs) {

@@ -28,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
  * @param merge see {@link #nameOf}
  */
 record MergeReceipts(Storage node, Job job, String merge) {
-    static final int FEATURE_LEVEL = 2;
 
     private static final Envelope ENVELOPE = new Envelope("TMRC", 1);
     private static final int PARALLEL_READS = 32;

@@ -28,7 +28,6 @@ import java.util.function.Supplier;
  * one whose ride fails sorts the stretch by itself. See journal/decisions/one-pass-for-several-builds.md.
  */
 final class Passes {
-    static final int FEATURE_LEVEL = 4;
 
     private static final Duration LONGEST_WAIT_FOR_COMPANY = Duration.ofMillis(500);
 
@@ -76,10 +75,6 @@ final class Passes {
         return arriving.get() > 1 || !open.isEmpty();
     }
 
-    boolean possible() {
-        return term.state().header().level() >= FEATURE_LEVEL;
-    }
-
     /** By first id, the ends of the stretches that builds with this limit offer. */
     synchronized NavigableMap<Long, Long> offeredAt(long rowsPerSecond) {
         NavigableMap<Long, Long> ends = new TreeMap<>();
@@ -94,9 +89,7 @@ final class Passes {
     synchronized Offer offer(
             Job job, IndexSpec index, IndexFiles.Purpose purpose, Stretch stretch, List<String> footerPacks) {
         Offer offer = new Offer(job, new IndexFiles.Rider(index, purpose, job.output()), stretch, footerPacks);
-        if (possible()) {
-            open.computeIfAbsent(stretch, _ -> new ArrayList<>()).add(offer);
-        }
+        open.computeIfAbsent(stretch, _ -> new ArrayList<>()).add(offer);
         return offer;
     }
 
@@ -191,8 +184,7 @@ final class Passes {
                     riders.isEmpty()
                             ? null
                             : riders.stream().map(rider -> rider.wish).toList(),
-                    footerPacks.isEmpty() ? null : footerPacks,
-                    IndexTasks.byField(job));
+                    footerPacks.isEmpty() ? null : footerPacks);
         }
 
         private Segment.Piece pieceOf(List<DataFile> files, Shards written) {

@@ -135,9 +135,7 @@ public final class PieceRenewal {
                 .mapToObj(from -> {
                     int to = (int) Math.min(rows, from + step);
                     pay.accept(to - (int) from);
-                    return job.run(
-                            new IndexRows(index, file.source(), (int) from, to, job.output(), IndexTasks.byField(job)),
-                            group);
+                    return job.run(new IndexRows(index, file.source(), (int) from, to, job.output()), group);
                 })
                 .toList();
         return new Run(

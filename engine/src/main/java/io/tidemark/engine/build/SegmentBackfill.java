@@ -185,11 +185,8 @@ final class SegmentBackfill {
             long pieceRows = sizes.pieceRows(segmentRows, allRows);
             boolean requestsBind = !term.node().store().distance().near() && pacer.rowsPerSecond() == 0;
             this.fronts = requestsBind ? Math.clamp(slots / 2, 1, MOST_FRONTS) : 1;
-            boolean mayGetCompany = requestsBind
-                    && passes.possible()
-                    && segment.fromId() == 0
-                    && segment.pieces().isEmpty()
-                    && !passes.hasCompany();
+            boolean mayGetCompany =
+                    requestsBind && segment.fromId() == 0 && segment.pieces().isEmpty() && !passes.hasCompany();
             this.firstPieceRows = Math.ceilDiv(pieceRows, FIRST_PIECES_PER_PIECE);
             this.rowsInFirstPieces = mayGetCompany ? firstPieceRows * slots * ROUNDS_OF_FIRST_PIECES : 0;
         }

@@ -6,6 +6,7 @@ import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.run.Cut;
+import io.tidemark.format.run.EntryShape;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.MergePlan;
 import io.tidemark.format.run.MergeSource;
@@ -123,8 +124,7 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
         List<CompletableFuture<ClipPieces.Written>> running =
                 Groups.packed(sources, source -> source.address().directoryLength() / bytesPerTask).stream()
                         .map(some -> job.run(
-                                new ClipPieces(
-                                        index.layout(), some, keepers.of(some), cuts, wanted, job.output(), true),
+                                new ClipPieces(index.layout(), some, keepers.of(some), cuts, wanted, job.output()),
                                 clipping))
                         .toList();
         term.board().seal(clipping);
@@ -141,7 +141,7 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
                             parts,
                             job.output(),
                             receipts == null ? null : receipts.locationOf(range),
-                            IndexTasks.shapeOf(job, index)),
+                            EntryShape.of(index)),
                     group);
             noLongerNeeded.whenComplete((_, _) -> task.cancel(false));
             return task.thenApply(Shards::list);

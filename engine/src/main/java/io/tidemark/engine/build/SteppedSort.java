@@ -79,7 +79,7 @@ record SteppedSort(Term term, Job job, IndexSpec index, Pacer pacer) {
 
     /** A file that has expired may be gone, and is dropped from its run. */
     private CompletableFuture<List<Shard>> sort(DataFile file, int from, int to, TaskGroup group) {
-        return job.run(new IndexRows(index, file.source(), from, to, job.output(), IndexTasks.byField(job)), group)
+        return job.run(new IndexRows(index, file.source(), from, to, job.output()), group)
                 .thenApply(Shards::list)
                 .exceptionallyCompose(failure -> failure.getCause() instanceof DamagedObjectException
                                 && !term.state().retains(file.id())

@@ -5,7 +5,6 @@ import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.change.FilesPacked;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.FilePage;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
@@ -37,21 +36,16 @@ public final class FilePacking {
     private boolean isDue() {
         TableState state = term.state();
         int loose = state.files().loose().size();
-        return mayPack(state)
+        return !state.header().dropped()
                 && loose - leftLoose.accumulateAndGet(loose, Math::min)
                         >= term.settings().filesPerPage();
-    }
-
-    private static boolean mayPack(TableState state) {
-        return state.header().level() >= FilePage.FEATURE_LEVEL
-                && !state.header().dropped();
     }
 
     /** @param erasing leaves no path of a file that has expired by now */
     public void round(boolean erasing) {
         rounds.run(() -> {
             TableState state = term.state();
-            if (mayPack(state)) {
+            if (!state.header().dropped()) {
                 List<PagePlan.Range> ranges =
                         PagePlan.of(state.files(), term.settings().filesPerPage(), erasing);
                 Duration patience = erasing || ranges.size() > PAGES_PER_BATCH ? Duration.ZERO : Term.PATIENCE;

@@ -12,7 +12,7 @@ public record FileVersion(
         long size,
         int footerChecksum,
         @Nullable String digest) {
-    static final int FEATURE_LEVEL = 5;
+
     public static final int UNREAD_FOOTER = 0;
 
     private static final long NO_SIZE = -1;

@@ -9,7 +9,6 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.tail.KeySetBuilder;
-import io.tidemark.format.tail.KeySetReader;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.change.KeysMoved;
@@ -52,11 +51,7 @@ record HeldKeys(Term term) {
     }
 
     private static boolean mustMove(KeysRef keys, TableState state) {
-        return keys.slice().location().startsWith(state.paths().uploads()) || (mayDigest(state) && !keys.digested());
-    }
-
-    private static boolean mayDigest(TableState state) {
-        return state.header().level() >= KeysRef.LEVEL_OF_DIGESTS;
+        return keys.slice().location().startsWith(state.paths().uploads()) || !keys.digested();
     }
 
     private boolean movedLately(TableState state) {
@@ -88,16 +83,10 @@ record HeldKeys(Term term) {
         long memory = BYTES_PER_KEY * keys.count() + 2 * keys.slice().length();
         return HeapGate.during(
                 term.scheduler(), memory, "the keys in " + keys.slice().location(), () -> {
-                    boolean digesting = mayDigest(job.snapshot());
-                    KeySetBuilder builder = new KeySetBuilder(digesting);
-                    KeySetReader reader = Readers.of(term.node()).keySets();
-                    if (digesting) {
-                        reader.forEachDigest(
-                                keys, 0, keys.count(), (_, hash, digest) -> builder.addDigest(hash, digest));
-                    } else {
-                        reader.forEachKey(
-                                keys, 0, keys.count(), (_, bytes, start, end) -> builder.add(bytes, start, end));
-                    }
+                    KeySetBuilder builder = new KeySetBuilder(true);
+                    Readers.of(term.node())
+                            .keySets()
+                            .forEachDigest(keys, 0, keys.count(), (_, hash, digest) -> builder.addDigest(hash, digest));
                     byte[] bytes = builder.finish();
                     String location = job.output().names(term.node(), "keys").get();
                     Twins.put(term.node().store(), location, bytes);

@@ -82,15 +82,11 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
             return 0;
         }
         boolean listsAll = state.following() == null;
-        boolean notesDeletions = state.header().level() >= Cleaned.LISTS_LEVEL;
-        // Below that level a deletion leaves only its event, so nothing could show later that a file is still whole.
-        long lastDeletion = notesDeletions
-                ? state.history().values().stream()
-                        .filter(event -> event.kind() == Event.Kind.DELETE && event.files() > 0)
-                        .mapToLong(Event::instant)
-                        .max()
-                        .orElse(0)
-                : Long.MAX_VALUE;
+        long lastDeletion = state.history().values().stream()
+                .filter(event -> event.kind() == Event.Kind.DELETE && event.files() > 0)
+                .mapToLong(Event::instant)
+                .max()
+                .orElse(0);
         List<Released> files = expiring.stream()
                 .filter(file -> file.source().outsideStore() && (listsAll || mayHoldErasedRows(state, file)))
                 .map(file -> new Released(
@@ -99,13 +95,10 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
                         lastDeletion > file.removedAt() || mayHoldErasedRows(state, file) ? 0 : file.removedAt()))
                 .toList();
         List<FileVersion> versions = expiring.stream()
-                .filter(file -> file.source().outsideStore()
-                        && state.following() == null
-                        && state.header().level() >= FileVersion.FEATURE_LEVEL
-                        && !mayHaveBeenGivenUp(state, file))
+                .filter(file -> file.source().outsideStore() && listsAll && !mayHaveBeenGivenUp(state, file))
                 .map(file -> FileVersion.of(file.source()))
                 .toList();
-        int number = listsAll && notesDeletions && !files.isEmpty() ? lastNumberIn(latest) + 1 : 0;
+        int number = listsAll && !files.isEmpty() ? lastNumberIn(latest) + 1 : 0;
         if (!files.isEmpty() || !versions.isEmpty()) {
             String name = String.format(
                     Locale.ROOT,
@@ -162,7 +155,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
 
     /** For taken files of which the state knows nothing, such as those with no rows. */
     public void addVersions(TableState state, List<FileVersion> versions) {
-        if (!versions.isEmpty() && state.header().level() >= FileVersion.FEATURE_LEVEL) {
+        if (!versions.isEmpty()) {
             String list = paths.released() + node.scheduler().uniqueName() + "-versions";
             node.store().put(list, FORMAT.seal(Smile.write(new Stored(List.of(), versions, 0))));
         }

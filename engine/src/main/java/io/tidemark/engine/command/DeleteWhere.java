@@ -42,8 +42,8 @@ public record DeleteWhere(Deletion deletion, long firstSeen) implements Sequence
             throw ErrorCode.INVALID.error(
                     "Invalid condition: a range with no end would delete every row that has a value");
         }
-        Function<IndexSpec, RowCondition> on = keys -> RowCondition.of(
-                keys, KeyRanges.of(asked, column, keys).ranges(), table.header().level());
+        Function<IndexSpec, RowCondition> on =
+                keys -> RowCondition.of(keys, KeyRanges.of(asked, column, keys).ranges());
         RowCondition exact = on.apply(new IndexSpec(0, Layout.SORTED, allowingNull(table.schema(), column), null));
         RowCondition probe = table.indexes().values().stream()
                 .filter(Index::ready)
@@ -65,8 +65,8 @@ public record DeleteWhere(Deletion deletion, long firstSeen) implements Sequence
         return IndexTerms.parse(new Schema(optional, schema.key(), schema.reservedIds()), List.of(term), "delete by");
     }
 
-    public DeleteWhere afterSeeing(long instant, TableState table) {
-        return table.header().level() >= RejectDeletion.FEATURE_LEVEL ? new DeleteWhere(deletion, instant) : this;
+    public DeleteWhere afterSeeing(long instant) {
+        return new DeleteWhere(deletion, instant);
     }
 
     @Override

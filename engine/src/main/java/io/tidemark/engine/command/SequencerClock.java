@@ -12,7 +12,7 @@ public final class SequencerClock {
 
     private SequencerClock() {}
 
-    /** Release 0.4.0 asks and answers in this form. */
+    /** Release 0.5.0 asks and answers in this form. */
     public static Command question(long millis) {
         return new FollowCommand.ExplainLostFile(PREFIX + millis);
     }

@@ -3,6 +3,7 @@ package io.tidemark.engine.compaction;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.build.Shards;
+import io.tidemark.engine.build.StoresByField;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.parquet.ParquetSource;
@@ -19,8 +20,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Writes the surviving rows of some files as one, with its index entries, as any writer would. */
-public record CompactFiles(Schema schema, List<IndexSpec> indexes, List<DataFile> files, Output output, boolean byField)
-        implements WritingTask<Part> {
+public record CompactFiles(Schema schema, List<IndexSpec> indexes, List<DataFile> files, Output output)
+        implements WritingTask<Part>, StoresByField {
     private static final int PARALLEL_INDEXES = 3;
 
     @Override
@@ -35,11 +36,7 @@ public record CompactFiles(Schema schema, List<IndexSpec> indexes, List<DataFile
                             indexes,
                             PARALLEL_INDEXES,
                             index -> new IndexFiles(
-                                            index,
-                                            List.of(written.get()),
-                                            IndexFiles.Purpose.LATER_FILES,
-                                            output,
-                                            byField)
+                                            index, List.of(written.get()), IndexFiles.Purpose.LATER_FILES, output)
                                     .run(node));
             for (int i = 0; i < indexes.size(); i++) {
                 entries.put(indexes.get(i).id(), shards.get(i).list());

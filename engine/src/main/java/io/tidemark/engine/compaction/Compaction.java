@@ -3,7 +3,6 @@ package io.tidemark.engine.compaction;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.build.IndexFiles;
-import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.compaction.CompactionPlan.Stretch;
@@ -127,13 +126,7 @@ public final class Compaction {
             TaskGroup additions = new TaskGroup(Lane.UPKEEP, true);
             CompletableFuture<?>[] groups = choose(job.snapshot(), effort, stretch).stream()
                     .map(inputs -> job.run(
-                                    new CompactFiles(
-                                            table.schema(),
-                                            table.indexes(),
-                                            inputs,
-                                            job.output(),
-                                            IndexTasks.byField(job)),
-                                    tasks)
+                                    new CompactFiles(table.schema(), table.indexes(), inputs, job.output()), tasks)
                             .thenCompose(written ->
                                     term.scheduler().fork(() -> putInPlace(job, inputs, written, additions, effort))))
                     .toArray(CompletableFuture<?>[]::new);
@@ -254,14 +247,7 @@ public final class Compaction {
             return CompletableFuture.completedFuture(written);
         }
         IndexSpec index = lacking.get();
-        return job.run(
-                        new IndexFiles(
-                                index,
-                                List.of(data),
-                                IndexFiles.Purpose.LATER_FILES,
-                                job.output(),
-                                IndexTasks.byField(job)),
-                        group)
+        return job.run(new IndexFiles(index, List.of(data), IndexFiles.Purpose.LATER_FILES, job.output()), group)
                 .thenCompose(shards -> {
                     Map<Long, List<Shard>> entries = new TreeMap<>(written.entries());
                     entries.put(index.id(), shards.list());

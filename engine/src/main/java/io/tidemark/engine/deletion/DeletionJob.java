@@ -16,9 +16,7 @@ import io.tidemark.timeline.change.DeletionAdvanced;
 import io.tidemark.timeline.change.RowsDeleted;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Deletion;
-import io.tidemark.timeline.state.FilePage;
 import io.tidemark.timeline.state.Pin;
-import io.tidemark.timeline.state.RowCondition;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.ArrayDeque;
@@ -79,8 +77,7 @@ record DeletionJob(Term term, Folding folding, Job job) {
     }
 
     private void search(Deletion deletion, Deque<List<DataFile>> left) {
-        RowCondition condition =
-                deletion.condition().readableAt(term.agreedLevel().getAsInt());
+
         while (!left.isEmpty()) {
             List<List<DataFile>> wave = Stream.generate(left::remove)
                     .limit(Math.min(
@@ -88,7 +85,7 @@ record DeletionJob(Term term, Folding folding, Job job) {
                             TASKS_PER_SLOT * Math.max(1, term.board().slots())))
                     .toList();
             List<Deletion.Found> found =
-                    runAll(wave, files -> new FindMatches(condition, files, List.of(), job.output()));
+                    runAll(wave, files -> new FindMatches(deletion.condition(), files, job.output()));
             requireRoomFor(Stream.concat(deletion().found().stream(), found.stream()));
             term.record(new DeletionAdvanced(
                     job.pin(),
@@ -103,10 +100,7 @@ record DeletionJob(Term term, Folding folding, Job job) {
     /** All rows go in one record, which unpacks each file that keeps some. */
     private void requireRoomFor(Stream<Deletion.Found> found) {
         TableState state = term.state();
-        boolean staysPacked = state.header().level() >= FilePage.LEVEL_OF_REMOVALS;
-        long unpacked = found.mapToLong(some ->
-                        some.rows().size() + (staysPacked ? 0L : some.whole().size()))
-                .sum();
+        long unpacked = found.mapToLong(some -> some.rows().size()).sum();
         long most = term.scheduler().heap().sizeOf(HeapAccount.ALL) / HEAP_PER_UNPACKED_FILE;
         if (state.files().paged() != null && unpacked > most) {
             throw ErrorCode.TOO_LARGE.error(

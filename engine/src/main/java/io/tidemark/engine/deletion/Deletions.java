@@ -7,10 +7,8 @@ import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.engine.receipts.TakenFiles;
-import io.tidemark.timeline.change.CommitRejected;
 import io.tidemark.timeline.change.DeletionBegun;
 import io.tidemark.timeline.change.DeletionFailed;
-import io.tidemark.timeline.change.PinEnded;
 import io.tidemark.timeline.log.Author;
 import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.Ledger;
@@ -82,8 +80,8 @@ public final class Deletions {
                 || (firstSeen < judged.ledger().voidBefore() && hasEverFailed(deletion, judged))) {
             throw failedBefore(deletion.requestId());
         }
-        String author = judged.header().level() >= Deletion.LEVEL_OF_AUTHORS ? Author.current() : null;
-        return term.record(new DeletionBegun(deletion.by(author), judged.instant()))
+
+        return term.record(new DeletionBegun(deletion.by(Author.current()), judged.instant()))
                 .state();
     }
 
@@ -158,13 +156,7 @@ public final class Deletions {
             throw ErrorCode.UNAVAILABLE.error("The deletion's outcome is unknown. Repeat the request.");
         }
         LOG.warn(FAILS, cause, failed.requestId(), term.state().id());
-        if (term.state().header().level() >= DeletionFailed.FEATURE_LEVEL) {
-            term.record(new DeletionFailed(pin));
-        } else {
-            // A sequencer that takes over between the two goes on.
-            term.record(new CommitRejected(failed.nameOfFailure()));
-            term.record(new PinEnded(pin));
-        }
+        term.record(new DeletionFailed(pin));
     }
 
     private @Nullable Deletion underWay(long pin) {

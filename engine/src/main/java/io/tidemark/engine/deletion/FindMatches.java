@@ -1,5 +1,6 @@
 package io.tidemark.engine.deletion;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.Storage;
@@ -34,12 +35,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
-/**
- * Finds the rows of some files that meet a condition, dead or alive.
- *
- * @param enclosed always empty, and not believed: an earlier release names files here on any writer's bounds
- */
-public record FindMatches(RowCondition condition, List<DataFile> files, List<Long> enclosed, Output output)
+/** Finds the rows of some files that meet a condition, dead or alive. */
+@JsonIgnoreProperties("enclosed")
+public record FindMatches(RowCondition condition, List<DataFile> files, Output output)
         implements StorageTask<Deletion.Found>, WritingTask<Deletion.Found> {
 
     private static final int PARALLEL_FILES = 8;

@@ -52,7 +52,6 @@ record EntryErasure(Term term, TableState state, Index index, Run run, Effort ef
                         ? file.deadRows() > erased.rows() && (cheap || effort.mustErase(term, erased.timeMillis()))
                         : cheap || file.id() == FileDeletes.SEVERAL || effort.mustErase(term, file.sinceMillis()));
         return index.ready()
-                && state.header().level() >= ErasedEntries.FEATURE_LEVEL
                 && files(mayBeDue)
                         .anyMatch(file -> waiting(file) > 0
                                 && throughOf(file) > erasedOf(file).through()

@@ -8,6 +8,7 @@ import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
+import io.tidemark.format.run.EntryShape;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.MergePlan;
 import io.tidemark.format.run.RangeMerge;
@@ -40,7 +41,7 @@ record LargeMerge(Term term, IndexSpec index, long id) {
                                                 List.of(),
                                                 job.output(),
                                                 mask,
-                                                IndexTasks.shapeOf(job, index)))
+                                                EntryShape.of(index)))
                                 .thenCompose(shards -> job.record(new MergeAdvanced(index.id(), id, range, shards))))
                         .toList());
             }

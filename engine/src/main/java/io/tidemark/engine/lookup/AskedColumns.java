@@ -1,7 +1,6 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.CacheKey;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.run.EntryDecoder;
@@ -11,7 +10,6 @@ import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,15 +26,11 @@ record AskedColumns(
     private static final int BYTES_PER_COLUMN = 128;
 
     private record Key(
-            TablePaths origin,
-            long index,
-            int level,
-            @Nullable List<String> names,
-            boolean addresses) implements CacheKey {}
+            TablePaths origin, long index, @Nullable List<String> names, boolean addresses) implements CacheKey {}
 
     static AskedColumns of(TableState state, IndexSpec index, ReadOptions options, ReadCache cache) {
         Schema schema = state.schema();
-        Key key = new Key(state.paths(), index.id(), state.header().level(), options.columns(), options.addresses());
+        Key key = new Key(state.paths(), index.id(), options.columns(), options.addresses());
         if (cache.ifPresent(key) instanceof AskedColumns known
                 && known.schema.equals(schema)
                 && known.index.equals(index)) {
@@ -60,12 +54,7 @@ record AskedColumns(
         if (names == null) {
             return schema.columns();
         }
-        List<Column> columns =
-                names.stream().map(name -> FieldPaths.readable(schema, name)).toList();
-        // Workers fetch some of the rows.
-        columns.forEach(column -> Optional.ofNullable(column.path())
-                .ifPresent(path -> FeatureLevel.checkAllows(state.header().level(), path)));
-        return columns;
+        return names.stream().map(name -> FieldPaths.readable(schema, name)).toList();
     }
 
     static boolean isCovered(IndexSpec index, Schema schema, List<Column> wanted) {

@@ -1,6 +1,5 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.StoredMaps;
 import io.tidemark.store.ObjectInfo;
@@ -21,7 +20,7 @@ public final class MapNames {
     private static final long LEAST_FILE_BYTES = 4 << 20;
 
     private static final int LISTED_AT_ONCE = 1 << 18;
-    private static final int LEVEL = FeatureLevel.declaredOn(MapPages.class);
+
     private static final Pattern FILE_ID = Pattern.compile("-([0-9]{1,18})$");
 
     private MapNames() {}
@@ -29,9 +28,7 @@ public final class MapNames {
     /** Null if the file gets no map. The hash comes first, which spreads the names over a bucket. */
     public static @Nullable String of(TableState state, DataFile file) {
         ParquetSource source = file.source();
-        return source.etag() == null
-                        || source.size() <= LEAST_FILE_BYTES
-                        || state.header().level() < LEVEL
+        return source.etag() == null || source.size() <= LEAST_FILE_BYTES
                 ? null
                 : state.paths().maps() + HexFormat.of().formatHex(StoredMaps.identityOf(source), 0, Long.BYTES) + "-"
                         + file.id();

@@ -2,7 +2,6 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
@@ -78,10 +77,7 @@ final class PageMaps {
     /** Returns how many of the table's files need no more mapping. The rest cannot be read. */
     long mapAll() {
         TableState state = source.fresh();
-        if (state.header().level() < FeatureLevel.declaredOn(MapPages.class)) {
-            throw ErrorCode.REFUSED.error(
-                    "Cannot map the files of table '" + state.name() + "' until every node has been upgraded");
-        }
+
         long ready = 0;
         for (long from = 0; from < state.files().nextId(); from += FILES_PER_TURN) {
             List<DataFile> files = state.retainedFiles(from, from + FILES_PER_TURN)

@@ -78,8 +78,7 @@ public record ReceiptArchiver(Term term, int batch) {
     /** Moves the receipts of requests, oldest first, until fewer than a run and a quarter are left. */
     public void storeRequests(Duration patience) {
         int size = Math.clamp(term.settings().receiptsPerRun(), 1, MOST_REQUESTS_IN_A_RUN);
-        if (term.state().header().level() < Receipt.FEATURE_LEVEL
-                || term.state().ledger().recent().size() <= size) {
+        if (term.state().ledger().recent().size() <= size) {
             return;
         }
         long[] instants = term.state()

@@ -7,7 +7,6 @@ import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.format.parquet.ParquetSource;
-import io.tidemark.timeline.change.FilesSummed;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
@@ -56,9 +55,7 @@ public final class Digests {
 
     /** A table does not rest meanwhile. */
     public boolean pending() {
-        TableState state = term.state();
-        return state.header().level() >= FilesSummed.LEVEL_OF_ONE_PASS
-                && (nextId < state.files().nextId() || revisits);
+        return nextId < term.state().files().nextId() || revisits;
     }
 
     private void takeNew() {

@@ -20,10 +20,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Stores the block sums of files whose pages have no checksums. It leaves out those that cannot be read now. Files with
- * no digest come only from {@link FilesSummed#LEVEL_OF_ONE_PASS} on.
- */
+/** Stores the block sums of files whose pages have no checksums. It leaves out those that cannot be read now. */
 public record SumFiles(List<DataFile> files, Output output)
         implements StorageTask<SumFiles.Summed>, WritingTask<SumFiles.Summed> {
     private static final Logger LOG = LoggerFactory.getLogger(SumFiles.class);

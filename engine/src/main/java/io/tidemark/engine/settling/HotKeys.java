@@ -46,7 +46,7 @@ final class HotKeys {
         this.words = new long[sets * SET_WORDS];
     }
 
-    /** A term's name travels in the output's prefix, since workers of release 0.3.0 refuse a task with a new field. */
+    /** A term's name travels in the output's prefix, where workers of release 0.5.0 look for it. */
     static Output inTerm(Output output, String term) {
         return new Output(output.prefix() + "term" + term + "-");
     }

@@ -54,8 +54,7 @@ class PieceExchangeTest {
     private final AtomicInteger calls = new AtomicInteger();
     private final NodeContext keeper = worker("keeper", new CountingStore(store), request -> request);
     private final ParquetSource file = file();
-    private final Shards piece =
-            new IndexFiles(INDEX, List.of(file), IndexFiles.Purpose.PIECE, OUTPUT, false).run(keeper);
+    private final Shards piece = new IndexFiles(INDEX, List.of(file), IndexFiles.Purpose.PIECE, OUTPUT).run(keeper);
 
     @AfterEach
     void stop() {
@@ -142,7 +141,7 @@ class PieceExchangeTest {
         List<Run> pieces = new ArrayList<>();
         Map<String, String> keepers = new HashMap<>();
         for (int i = 0; i < 5; i++) {
-            List<Shard> shards = new IndexFiles(INDEX, List.of(file), IndexFiles.Purpose.PIECE_OF_MANY, OUTPUT, false)
+            List<Shard> shards = new IndexFiles(INDEX, List.of(file), IndexFiles.Purpose.PIECE_OF_MANY, OUTPUT)
                     .run(keeper)
                     .list();
             pieces.add(new Run(new long[] {i}, new int[] {ROWS}, shards));
@@ -150,7 +149,7 @@ class PieceExchangeTest {
         }
         List<Cut> cuts = MergePlan.cuts(Layout.HASH, pieces, 10);
         ClipPieces.Written clipped = new ClipPieces(
-                        Layout.HASH, MergePlan.sources(pieces), keepers, cuts, List.of(2, 7), OUTPUT, true)
+                        Layout.HASH, MergePlan.sources(pieces), keepers, cuts, List.of(2, 7), OUTPUT)
                 .run(keeper);
         NodeContext merger = worker("merger", mergersStore, request -> PieceExchange.answer(keeper, request));
 

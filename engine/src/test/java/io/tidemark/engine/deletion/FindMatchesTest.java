@@ -56,7 +56,6 @@ class FindMatchesTest {
             assertThat(new FindMatches(
                                     isNull,
                                     List.of(file),
-                                    List.of(),
                                     new Output(table.paths().workPrefix(1)))
                             .run(node)
                             .whole())

@@ -12,10 +12,6 @@ public record KeysRef(
         Slice slice,
         int count,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean digested) {
-    public static final int LEVEL_OF_DIGESTS = 4;
-
-    /** An earlier release's cleanup takes the keys of every upload for plain ones. */
-    public static final int LEVEL_OF_DIGESTED_UPLOADS = 5;
 
     public KeysRef(Slice slice, int count) {
         this(slice, count, false);

@@ -13,13 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param widths of a present value of each field but the last, or {@link #TERMINATED}
  */
 public record EntryShape(List<Integer> widths) {
-    public static final int FEATURE_LEVEL = 4;
 
     static final int TERMINATED = 0;
 
     /** Null if the index's entries are stored whole. */
-    public static @Nullable EntryShape of(IndexSpec index, boolean allowed) {
-        if (!allowed || index.carried().isEmpty()) {
+    public static @Nullable EntryShape of(IndexSpec index) {
+        if (index.carried().isEmpty()) {
             return null;
         }
         List<Integer> widths = new ArrayList<>(List.of(TERMINATED));

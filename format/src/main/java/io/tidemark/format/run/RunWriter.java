@@ -58,7 +58,7 @@ public final class RunWriter {
      * Returns the shards of a run that covers the files in this order; none if they have no rows.
      */
     public List<Shard> index(IndexSpec index, List<ParquetSource> files, RunUse use, Supplier<String> newLocation) {
-        return sort(index, false, files, file -> index.entries(parquet.open(file)), use, newLocation);
+        return sort(index, files, file -> index.entries(parquet.open(file)), use, newLocation);
     }
 
     /** For several indexes of the same files, whose columns are then read together where they lie together. */
@@ -93,14 +93,14 @@ public final class RunWriter {
         }
 
         /** As {@link RunWriter#index}. A failure leaves the pass fit for the other indexes. */
-        public List<Shard> index(IndexSpec index, boolean byField, RunUse use, Supplier<String> newLocation) {
+        public List<Shard> index(IndexSpec index, RunUse use, Supplier<String> newLocation) {
             List<IndexSpec> later = order.subList(order.indexOf(index) + 1, order.size());
             Function<ParquetSource, KeyScan> scanOf = file -> {
                 ParquetReader reader = open(file);
                 later.forEach(other -> reads.wantLater(file, rangesOf(other, reader)));
                 return index.entries(reader);
             };
-            return sort(index, byField, files, scanOf, use, newLocation);
+            return sort(index, files, scanOf, use, newLocation);
         }
 
         @Override
@@ -133,7 +133,6 @@ public final class RunWriter {
 
     private List<Shard> sort(
             IndexSpec index,
-            boolean byField,
             List<ParquetSource> files,
             Function<ParquetSource, KeyScan> scanOf,
             RunUse use,
@@ -143,7 +142,7 @@ public final class RunWriter {
                 .map(file -> new ExternalSort.FileKeys(
                         file.location(), file.rows(), sink -> runCounted(scans.next(), 0, Integer.MAX_VALUE, sink)))
                 .toList();
-        return sort.storing(EntryShape.of(index, byField)).sort(index.layout(), keys, use, newLocation);
+        return sort.storing(EntryShape.of(index)).sort(index.layout(), keys, use, newLocation);
     }
 
     /** A file's pages cannot be made smaller, so caches, sorts and merges make do with less. */
@@ -161,10 +160,9 @@ public final class RunWriter {
     }
 
     /** The shards for some rows of a piece that covers one file. Those of all its rows, in their order, make the piece. */
-    public List<Shard> indexRows(
-            IndexSpec index, boolean byField, ParquetSource file, int from, int to, Supplier<String> newLocation) {
+    public List<Shard> indexRows(IndexSpec index, ParquetSource file, int from, int to, Supplier<String> newLocation) {
         ExternalSort.FileKeys keys = new ExternalSort.FileKeys(
                 file.location(), to - from, sink -> runCounted(index.entries(parquet.open(file)), from, to, sink));
-        return sort.storing(EntryShape.of(index, byField)).extend(index.layout(), from, keys, newLocation);
+        return sort.storing(EntryShape.of(index)).extend(index.layout(), from, keys, newLocation);
     }
 }

@@ -11,7 +11,6 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record ComingPart(Part part, String location, byte[] bytes) {
-    public static final int FEATURE_LEVEL = 4;
 
     /** @param last what to ask for the next ones after */
     public record Some(List<ComingPart> parts, long last) {}

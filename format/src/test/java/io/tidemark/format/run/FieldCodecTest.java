@@ -104,7 +104,7 @@ class FieldCodecTest {
                     return Arrays.copyOf(entry.batch().bytes(), entry.sizeInBytes());
                 })
                 .toList();
-        try (RunFixture fixture = new RunFixture(Layout.SORTED, RunLimits.DEFAULT.with(EntryShape.of(index, true)))) {
+        try (RunFixture fixture = new RunFixture(Layout.SORTED, RunLimits.DEFAULT.with(EntryShape.of(index)))) {
             Run whole = fixture.build(entries.subList(0, ROWS / 2), RunLimits.DEFAULT);
             Run merged =
                     fixture.merge(List.of(whole, fixture.index(List.of(entries.subList(ROWS / 2, ROWS)), true)), 1);

@@ -194,7 +194,6 @@ record Manifests(SourceLayout layout, StoreFileIO io) {
                 manifest.sequenceNumber(),
                 manifest.content() == ManifestContent.DELETES,
                 Math.clamp(Math.max(counted, manifest.length() / BYTES_PER_ENTRY), 1, Integer.MAX_VALUE),
-                null,
                 manifest.partitionSpecId(),
                 Objects.requireNonNullElse(manifest.snapshotId(), 0L),
                 manifest.length());

@@ -62,7 +62,7 @@ record DeleteRoutes(Server server) {
             server.refuseLateCopy(target.table(), command.deletion().claim().requestId());
         }
         refuseIfOvertaken(request, target, command.deletion(), firstSeen);
-        DeleteWhere.Done done = target.execute(command.afterSeeing(firstSeen, target.table()));
+        DeleteWhere.Done done = target.execute(command.afterSeeing(firstSeen));
         return done.repeated()
                 ? Map.of("instant", done.instant(), "repeated", true)
                 : Map.of("instant", done.instant());
@@ -72,7 +72,7 @@ record DeleteRoutes(Server server) {
         try {
             return parse(request, target.table());
         } catch (TidemarkException e) {
-            if (e.code() != ErrorCode.INVALID || target.table().header().level() < RejectDeletion.FEATURE_LEVEL) {
+            if (e.code() != ErrorCode.INVALID) {
                 throw e;
             }
             target.execute(new RejectDeletion(nameOfCopies(request)));

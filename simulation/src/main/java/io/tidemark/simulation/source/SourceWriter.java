@@ -302,8 +302,7 @@ public final class SourceWriter {
                 .forEach((holdsRows, files) -> {
                     if (!files.isEmpty()) {
                         manifests.add(new Manifest(
-                                new SourcePart(
-                                        put(Smile.write(files)), sequence, !holdsRows, files.size(), null, 0, id, 0),
+                                new SourcePart(put(Smile.write(files)), sequence, !holdsRows, files.size(), 0, id, 0),
                                 files));
                     }
                 });

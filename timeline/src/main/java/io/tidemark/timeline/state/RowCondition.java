@@ -30,7 +30,6 @@ public record RowCondition(
         IndexSpec keys,
         List<Range> ranges,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String packed) {
-    static final int LEVEL_OF_PACKING = 5;
 
     private static final int MOST_UNPACKED = 2;
     private static final int OPEN_END = -1;
@@ -48,14 +47,10 @@ public record RowCondition(
         }
     }
 
-    public static RowCondition of(IndexSpec keys, List<KeyRange> ranges, int level) {
-        return ranges.size() > MOST_UNPACKED && level >= LEVEL_OF_PACKING
+    public static RowCondition of(IndexSpec keys, List<KeyRange> ranges) {
+        return ranges.size() > MOST_UNPACKED
                 ? new RowCondition(keys, List.of(), pack(ranges))
                 : new RowCondition(keys, ranges.stream().map(Range::of).toList(), null);
-    }
-
-    public RowCondition readableAt(int level) {
-        return packed == null || level >= LEVEL_OF_PACKING ? this : of(keys, keyRanges(), level);
     }
 
     public List<KeyRange> keyRanges() {

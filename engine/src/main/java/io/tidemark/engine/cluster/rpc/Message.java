@@ -39,9 +39,7 @@ public sealed interface Message {
     record Ping(String tableId) implements Message {}
 
     /** A {@link Ping} for several tables. The reply is {@link Instants}. */
-    record PingAll(List<String> tableIds) implements Message {
-        public static final int FEATURE_LEVEL = 4;
-    }
+    record PingAll(List<String> tableIds) implements Message {}
 
     /** @param byTable of those that the receiver sequences */
     record Instants(Map<String, Long> byTable) {}
@@ -117,7 +115,7 @@ public sealed interface Message {
      * @param commitsPerSecond the ingest that requests should leave room for, if there are no rooms
      * @param upkeepIsBehind its requests then get more places, as no limit may let a tail grow for good
      * @param standstillNanos how long to wait for writes in flight, unless a later reply says otherwise
-     * @param rooms at the endpoints that need a limit; null below their feature level
+     * @param rooms at the endpoints that need a limit
      */
     record Assignments(
             List<Assignment> tasks,

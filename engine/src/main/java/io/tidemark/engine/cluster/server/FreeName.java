@@ -11,11 +11,8 @@ import io.tidemark.timeline.state.TableHeader;
  * @param idEnding how the new table's id ends, so that another copy of the request can tell that the table is its own
  */
 public record FreeName(int generation, long firstInstant, String idEnding) {
-    /** Every node reads the forerunner's level, even if this server has not heard so. */
     TableCreated creation(TableHeader header) {
-        return new TableCreated(
-                firstInstant == 0 ? header : header.atLevel(Math.max(header.level(), TableCreated.SUCCESSION_LEVEL)),
-                firstInstant);
+        return new TableCreated(header, firstInstant);
     }
 
     /** Each copy gets its own, since one that fails may leave a half-made table. */

@@ -1,7 +1,6 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.command.Command;
@@ -23,11 +22,7 @@ import java.util.List;
 public record NewFollowers(NodeContext context, Server server) {
     public TableState create(String table, SourceName source, Retention retention, Caller caller) {
         Names.check("table", table);
-        if (FeatureLevel.neededBy(source) > server.levelOfNewTables()) {
-            throw ErrorCode.REFUSED.error("Cannot follow a Delta table yet: that needs feature level "
-                    + FeatureLevel.neededBy(source) + ", and the cluster is at level " + server.levelOfNewTables()
-                    + ". The level rises once every node has been upgraded.");
-        }
+
         if (!source.delta()) {
             var unused = source.levels();
         }

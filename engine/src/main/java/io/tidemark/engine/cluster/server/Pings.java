@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** Asks each sequencer in one message whether it still leads the tables that are open here. */
 final class Pings {
@@ -30,14 +29,11 @@ final class Pings {
     private static final Duration BETWEEN_TAKEOVERS = Duration.ofMillis(15);
     private static final Duration IN_USE = Duration.ofSeconds(1);
 
-    /** @param only the table that has a message to itself, since an older server may get it */
-    private record Addressee(String url, @Nullable String only) {}
-
     private record Asked(String id, HostedTable table, Leader leader, long lastEventMillis) {}
 
     private final Host host;
     private final Scheduler scheduler;
-    private final Set<Addressee> awaited = ConcurrentHashMap.newKeySet();
+    private final Set<String> awaited = ConcurrentHashMap.newKeySet();
 
     Pings(Host host) {
         this.host = host;
@@ -46,12 +42,12 @@ final class Pings {
 
     /** Waits for no reply. */
     void send(Collection<HostedTable> tables) {
-        boolean shared = host.placement().membership().agreedLevel() >= Message.PingAll.FEATURE_LEVEL;
-        Map<Addressee, List<Asked>> messages = new LinkedHashMap<>();
+
+        Map<String, List<Asked>> messages = new LinkedHashMap<>();
         for (HostedTable table : tables) {
             table.takeovers().otherSequencer().ifPresent(leader -> {
                 String id = table.known().id();
-                messages.computeIfAbsent(new Addressee(leader.url(), shared ? null : id), _ -> new ArrayList<>())
+                messages.computeIfAbsent(leader.url(), _ -> new ArrayList<>())
                         .add(new Asked(
                                 id,
                                 table,
@@ -62,11 +58,11 @@ final class Pings {
                                         .orElse(0L)));
             });
         }
-        messages.forEach((addressee, asked) -> {
-            if (awaited.add(addressee)) {
+        messages.forEach((url, asked) -> {
+            if (awaited.add(url)) {
                 scheduler.start(() -> {
-                    host.lifetime().attempt("Pinging " + addressee.url, () -> ping(addressee.url, asked));
-                    awaited.remove(addressee);
+                    host.lifetime().attempt("Pinging " + url, () -> ping(url, asked));
+                    awaited.remove(url);
                 });
             }
         });

@@ -41,9 +41,8 @@ record SequencersHashes(Host host, Timeline timeline) implements FreshHashes {
     public Optional<ComingPart.Some> partsAfter(long number) {
         TableState state = timeline.known().state();
         String url = state.leader().url();
-        if (url.isEmpty()
-                || state.header().level() < ComingPart.FEATURE_LEVEL
-                || !host.lifetime().alive()) {
+        if (url.isEmpty() || !host.lifetime().alive()) {
+
             return Optional.empty();
         }
         try {
