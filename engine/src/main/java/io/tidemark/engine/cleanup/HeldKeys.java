@@ -94,7 +94,7 @@ record HeldKeys(Term term) {
                     if (!Arrays.equals(term.node().store().get(location), bytes)) {
                         throw ErrorCode.UNAVAILABLE.error("The store did not keep the keys in " + location);
                     }
-                    return new KeysRef(new Slice(location, 0, bytes.length), keys.count(), digesting);
+                    return new KeysRef(new Slice(location, 0, bytes.length), keys.count(), true);
                 });
     }
 }

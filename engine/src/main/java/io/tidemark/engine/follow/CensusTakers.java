@@ -1,6 +1,5 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.task.Lane;
@@ -14,8 +13,7 @@ record CensusTakers(NodeContext node, Workers workers, TableState state) {
     private static final int SLOTS_PER_TASK = 2;
 
     boolean areWorkers() {
-        return state.header().level() >= FeatureLevel.declaredOn(TakeCensus.class)
-                && workers.board().slots() > 0;
+        return workers.board().slots() > 0;
     }
 
     /** It spreads the rows over the slots, within these multiples of the usual task. */

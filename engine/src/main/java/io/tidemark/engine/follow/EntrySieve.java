@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
@@ -32,16 +31,12 @@ final class EntrySieve {
 
     /**
      * @param beyondDoubt chooses among files that the snapshot lists just as the table has them
-     * @param newFiles null to keep them with the rest
      */
-    EntrySieve(
-            TableState state,
-            UnaryOperator<List<LiveFiles.Entry>> beyondDoubt,
-            @Nullable Consumer<SourceFile> newFiles) {
+    EntrySieve(TableState state, UnaryOperator<List<LiveFiles.Entry>> beyondDoubt, Consumer<SourceFile> newFiles) {
         this.state = state;
         this.held = new FilesByLocation(state.files(), FileQuery.without(FileTrait.REMOVED));
         this.beyondDoubt = beyondDoubt;
-        this.newFiles = newFiles == null ? rest::add : newFiles;
+        this.newFiles = newFiles;
     }
 
     void add(List<SourceFile> entries) {

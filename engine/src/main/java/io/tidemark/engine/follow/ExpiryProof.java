@@ -1,6 +1,5 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.SnapshotsLost;
@@ -31,9 +30,8 @@ abstract sealed class ExpiryProof
         later = new SnapshotsLost(List.of(), List.of());
     }
 
-    /** @param sound the instants of the snapshots that may stay, of which the latest is one */
-    ExpiryProof(NavigableSet<Long> sound, TableState state) {
-        NavigableSet<Long> kept = keepable(sound, state);
+    /** @param kept the instants of the snapshots that may stay, of which the latest is one */
+    ExpiryProof(NavigableSet<Long> kept, TableState state) {
         expiry = before(kept.first(), state);
         later = new SnapshotsLost(
                 state.snapshots().tailMap(kept.first(), false).keySet().stream()
@@ -51,19 +49,6 @@ abstract sealed class ExpiryProof
         if (!later.instants().isEmpty()) {
             term.record(later);
         }
-    }
-
-    /** Otherwise a snapshot can expire only with all those before it. */
-    static boolean canLoseOneSnapshot(TableState state) {
-        return state.header().level() >= FeatureLevel.declaredOn(SnapshotsLost.class);
-    }
-
-    static NavigableSet<Long> keepable(NavigableSet<Long> sound, TableState state) {
-        return canLoseOneSnapshot(state)
-                ? sound
-                : state.snapshots().descendingKeySet().stream()
-                        .takeWhile(sound::contains)
-                        .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** The instants of the latest snapshot, and of the unexpired ones that pass the test. */

@@ -195,16 +195,15 @@ public final class Follower {
         Duration quiet = rhythm.quiet();
         boolean indexing = term.state().indexes().values().stream()
                 .anyMatch(index -> !index.coverage().debt().isEmpty());
-        return isAtLevel4(term.state())
-                && (unnamed
-                        || (reached instanceof Reached last
-                                && last.whole
-                                && !rhythm.isBusy()
-                                && quiet.toMillis()
-                                        >= (indexing
-                                                ? term.settings().upkeepMillis()
-                                                : term.settings().idleMillis())
-                                && checks.allowRest()));
+        return unnamed
+                || (reached instanceof Reached last
+                        && last.whole
+                        && !rhythm.isBusy()
+                        && quiet.toMillis()
+                                >= (indexing
+                                        ? term.settings().upkeepMillis()
+                                        : term.settings().idleMillis())
+                        && checks.allowRest());
     }
 
     /** So that the first look at the resting table comes within one gap of this one. */
@@ -594,7 +593,7 @@ public final class Follower {
             mirror = new Mirror(
                     term, room, outdated, () -> progressNanos = term.scheduler().nanoTime());
         }
-        if (following().position() == null && isAtLevel4(term.state())) {
+        if (following().position() == null) {
             mirror.learnSpellings(head);
             term.record(new SourceCompared(term.state().instant()));
         }
@@ -620,7 +619,7 @@ public final class Follower {
         }
         noteSoundFirstDeletes();
         mirror.reach(head);
-        if (!following().spelled() && isAtLevel4(term.state())) {
+        if (!following().spelled()) {
             mirror.learnSpellings(head);
         }
         if (toMend instanceof Findings findings) {
@@ -673,13 +672,9 @@ public final class Follower {
     }
 
     private void note(Following.Notes notes) {
-        if (notes.equals(following().noted())) {
-            return;
+        if (!notes.equals(following().noted())) {
+            term.record(new SourceNoted(notes));
         }
-        if (!isAtLevel4(term.state())) {
-            notes.requireReadable(null);
-        }
-        term.record(new SourceNoted(notes));
     }
 
     private void report(@Nullable String problem) {

@@ -127,7 +127,7 @@ final class IndexedDeletes implements TableSource {
     static Optional<Set<Long>> debtFor(TableState state, List<SourceFile> deletes) {
         return serving(state, keysOf(deletes))
                 .findFirst()
-                .map(index -> canProbe(state, index) ? index.coverage().debt() : Set.of());
+                .map(index -> canProbe(index) ? index.coverage().debt() : Set.of());
     }
 
     /** Empty if no index narrows them down. */
@@ -137,7 +137,7 @@ final class IndexedDeletes implements TableSource {
         }
         for (Index index : serving(job.snapshot(), keysOf(deletes)).toList()) {
             List<Column> columns = index.spec().terms().leadingColumns();
-            Optional<Suspects> found = canProbe(job.snapshot(), index)
+            Optional<Suspects> found = canProbe(index)
                     ? probe(job, index, digest(layout, deletes, columns))
                     : lookUp(
                             index,
@@ -168,15 +168,14 @@ final class IndexedDeletes implements TableSource {
     /** The best first. */
     private static Stream<Index> serving(TableState state, Set<List<Integer>> keys) {
         return state.indexes().values().stream()
-                .filter(index -> (index.ready() || canProbe(state, index)) && covers(keys, index))
+                .filter(index -> (index.ready() || canProbe(index)) && covers(keys, index))
                 .sorted(Comparator.<Index>comparingInt(
                                 index -> -index.spec().terms().size())
                         .thenComparing(index -> index.spec().layout() != Layout.HASH));
     }
 
-    private static boolean canProbe(TableState state, Index index) {
+    private static boolean canProbe(Index index) {
         return index.spec().layout() == Layout.HASH
-                && Follower.isAtLevel4(state)
                 && index.maintained()
                 && index.backfill().finished();
     }

@@ -176,7 +176,7 @@ final class Mirror {
      * the build of an index is about to read those too. A table that still lacks those deletes begins again at its next snapshot.
      */
     void takeIn(SourceHead head) {
-        mayDefer = Follower.isAtLevel4(term.state());
+        mayDefer = true;
         try {
             if (position() != null) {
                 beginAnew(head);
@@ -535,7 +535,7 @@ final class Mirror {
                 .sorted(Comparator.comparingLong(SourcePart::sequence))
                 .toList();
         // A task that has stopped early has read too much, so its list is refused.
-        long stopAt = Follower.isAtLevel4(term.state()) ? (most + 1) * ReadParts.WEIGHT_OF_A_FILE : 0;
+        long stopAt = (most + 1) * ReadParts.WEIGHT_OF_A_FILE;
         List<ReadParts> tasks = Groups.packed(parts, part -> part.files() / ENTRIES_PER_TASK).stream()
                 .map(group -> new ReadParts(layout, group, stopAt))
                 .toList();
@@ -593,7 +593,7 @@ final class Mirror {
                                 .toList();
                         return Difference.minus(plain, stale.overwritten(plain), LiveFiles.Entry::id);
                     },
-                    Follower.isAtLevel4(state) ? staged::add : null);
+                    staged::add);
             entries.reader().accept(some -> {
                 sieve.add(some);
                 requireRoom(most, sieve.restOfSnapshot(), 0);
@@ -834,9 +834,7 @@ final class Mirror {
         footers.keySet().retainAll(added.stream().map(SourceFile::key).collect(Collectors.toSet()));
         List<SourceFile> unread =
                 added.stream().filter(file -> !footers.containsKey(file.key())).toList();
-        String packFor = position() == null && Follower.isAtLevel4(term.state())
-                ? term.state().id()
-                : null;
+        String packFor = position() == null ? term.state().id() : null;
         List<InspectFiles> tasks = Groups.ofSize(unread, FOOTERS_PER_TASK).stream()
                 .map(files -> new InspectFiles(layoutOf(head), head.schema(), files, packFor))
                 .toList();

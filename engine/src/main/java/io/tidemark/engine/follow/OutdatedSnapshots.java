@@ -23,9 +23,6 @@ final class OutdatedSnapshots {
 
     private final Term term;
 
-    /** A table below feature level 4 cannot record it. */
-    private @Nullable Reuse unrecorded;
-
     OutdatedSnapshots(Term term) {
         this.term = term;
     }
@@ -48,16 +45,14 @@ final class OutdatedSnapshots {
     }
 
     private @Nullable Reuse verdict() {
-        return notes().getOrDefault(Following.OTHER_VALUES, unrecorded);
+        return notes().get(Following.OTHER_VALUES);
     }
 
     private void set(@Nullable Reuse verdict) {
-        unrecorded = verdict;
-        if (Follower.isAtLevel4(term.state())) {
-            Map<String, Reuse> notes = new TreeMap<>(notes());
-            notes.compute(Following.OTHER_VALUES, (_, _) -> verdict);
-            term.record(new NamesReused(notes));
-        }
+
+        Map<String, Reuse> notes = new TreeMap<>(notes());
+        notes.compute(Following.OTHER_VALUES, (_, _) -> verdict);
+        term.record(new NamesReused(notes));
     }
 
     private Map<String, Reuse> notes() {

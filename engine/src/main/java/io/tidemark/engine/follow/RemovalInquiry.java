@@ -33,9 +33,8 @@ record RemovalInquiry(Storage node, TableState state) {
                         || new RemovedFile(node.store(), state, location).isGone(head))) {
             return Optional.empty();
         }
-        NavigableSet<Long> listed = stillListed(head);
-        lives.forEach(file -> lifeOf(file, listed).clear());
-        NavigableSet<Long> kept = ExpiryProof.keepable(listed, state);
+        NavigableSet<Long> kept = stillListed(head);
+        lives.forEach(file -> lifeOf(file, kept).clear());
         long removal = lives.stream().mapToLong(DataFile::removedAt).max().orElseThrow();
         missingAmongRemoved(removal, kept).forEach(file -> lifeOf(file, kept).clear());
         return Optional.of(new Gone(kept, state));

@@ -41,7 +41,7 @@ final class ReusedNames {
     void expect(SourceHead head) {
         TableState state = term.state();
         Following following = Objects.requireNonNull(state.following());
-        if (!Follower.isAtLevel4(state) || !(following.position() instanceof SourceSnapshot position)) {
+        if (!(following.position() instanceof SourceSnapshot position)) {
             return;
         }
         Map<String, Reuse> names = stillNamed(following, head.schema());
@@ -78,9 +78,7 @@ final class ReusedNames {
     /** For a table that has reached the head. */
     void settle(SourceHead head) {
         TableState state = term.state();
-        if (!Follower.isAtLevel4(state)) {
-            return;
-        }
+
         Map<String, Reuse> before = stillNamed(Objects.requireNonNull(state.following()), head.schema());
         Map<String, Reuse> names = new TreeMap<>(before);
         names.values()

@@ -34,7 +34,7 @@ final class SourceChecks {
     /** A pause is this many times as long as the comparison before it. */
     private static final int RESTING_FACTOR = 200;
 
-    /** After this much work on earlier snapshots comes a pause. Below feature level 5, the rest of them expire. */
+    /** After this much work on earlier snapshots comes a pause.  */
     private static final Duration LONGEST_WORK_ON_HISTORY = Duration.ofMinutes(10);
 
     /** A larger table waits for workers. */
@@ -53,8 +53,6 @@ final class SourceChecks {
 
     private volatile long dueNanos;
     private volatile long retryNanos;
-    /** What this term has compared, since a table below feature level 4 cannot record it. */
-    private volatile long comparedAt;
 
     private long historyComparedFrom = Long.MAX_VALUE;
     private Duration pauseAfterFailure = FIRST_PAUSE_AFTER_A_FAILURE;
@@ -132,7 +130,7 @@ final class SourceChecks {
     }
 
     private boolean hasChanged(TableState state) {
-        return state.snapshots().lastKey() > Math.max(comparedAt, recordedIn(state));
+        return state.snapshots().lastKey() > recordedIn(state);
     }
 
     private boolean isDue(TableState state) {
@@ -146,9 +144,9 @@ final class SourceChecks {
                         || (hasChanged(state) && now - dueNanos >= delay));
     }
 
-    /** Nodes below level 4 believed writers' counts, so a table is compared once more when the last of them has gone. */
-    private boolean doubtsHistory(TableState state) {
-        return recordedIn(state) == 0 && (comparedAt == 0 || Follower.isAtLevel4(state));
+    /** Release 0.4.0 believed writers' counts, and recorded no comparison. */
+    private static boolean doubtsHistory(TableState state) {
+        return recordedIn(state) == 0;
     }
 
     private boolean isSmall(TableState state) {
@@ -169,19 +167,11 @@ final class SourceChecks {
         if (!latest.same()) {
             report(state.instant(), latest);
             // If this term ends between the mending and the expiry, the next one looks at the history.
-            boolean oneByOne = ExpiryProof.canLoseOneSnapshot(state);
-            if (oneByOne) {
-                doubtThrough(Following.PENDING, latest);
-            } else {
-                record(state, 0);
-            }
+            doubtThrough(Following.PENDING, latest);
             mend.accept(latest);
             TableState mended = term.state();
             long wrongId = state.snapshots().lastEntry().getValue().id();
-            new Unconfirmed(
-                            snapshot ->
-                                    !oneByOne || (snapshot.id() == wrongId && snapshot.instant() <= state.instant()),
-                            mended)
+            new Unconfirmed(snapshot -> snapshot.id() == wrongId && snapshot.instant() <= state.instant(), mended)
                     .expire(term);
         } else {
             if (doubt >= state.horizon() && doubt < state.snapshots().lastKey() && !Following.hasLost(state, doubt)) {
@@ -190,13 +180,6 @@ final class SourceChecks {
             if (doubtsHistory(state)) {
                 checkHistory(head, state);
             }
-        }
-        record(state, state.instant());
-        comparedAt = state.instant();
-        doubted.compareAndSet(doubt, NONE);
-        dueNanos = term.scheduler().nanoTime() + pause.toNanos();
-        if (doubtedThrough(term.state()) > 0) {
-            clearDoubts();
         }
         pauseAfterFailure = FIRST_PAUSE_AFTER_A_FAILURE;
     }
@@ -250,23 +233,18 @@ final class SourceChecks {
         expire(instant);
     }
 
-    /** Newest first, since an instant can expire only with all those before it. */
+    /** Newest first. */
     private void checkHistory(SourceHead head, TableState state) {
-        boolean lastTime = Follower.isAtLevel4(state);
+
         long from = Math.min(historyComparedFrom, state.snapshots().lastKey());
         while (from > term.state().horizon() && term.state().snapshots().lowerKey(from) instanceof Long earlier) {
             if (workOnHistory.compareTo(LONGEST_WORK_ON_HISTORY) > 0) {
-                long through = from - 1;
-                if (ExpiryProof.canLoseOneSnapshot(state)) {
-                    term.record(new SnapshotsDoubted(Math.max(through, doubtedThrough(state))));
-                } else if (lastTime) {
-                    new Unconfirmed(snapshot -> snapshot.instant() <= through, term.state()).expire(term);
-                }
+                term.record(new SnapshotsDoubted(Math.max(from - 1, doubtedThrough(state))));
                 break;
             }
             long startNanos = term.scheduler().nanoTime();
             try {
-                expireIfWrong(head, from - 1, SourceComparison.Depth.DELETES, lastTime, earlier);
+                expireIfWrong(head, from - 1, SourceComparison.Depth.DELETES, true, earlier);
             } catch (TidemarkException e) {
                 if (Mirror.mayLast(e)) {
                     workOnHistory = workOnHistory.plus(pauseAfterFailure);
@@ -275,7 +253,7 @@ final class SourceChecks {
             }
             workOnHistory = workOnHistory.plus(term.scheduler().since(startNanos));
             from = earlier;
-            historyComparedFrom = lastTime ? from : Long.MAX_VALUE;
+            historyComparedFrom = from;
         }
         historyComparedFrom = Long.MAX_VALUE;
         workOnHistory = Duration.ZERO;
@@ -294,9 +272,7 @@ final class SourceChecks {
         Optional<Findings> found = compare(term.state(), head, instant, depth);
         found.filter(findings -> !findings.same()).ifPresent(findings -> {
             report(instant, findings);
-            if (ExpiryProof.canLoseOneSnapshot(term.state())) {
-                doubtThrough(uncomparedThrough, findings);
-            }
+            doubtThrough(uncomparedThrough, findings);
         });
         if (found.map(findings -> !findings.same()).orElse(alsoIfUnknown)) {
             expire(instant);

@@ -105,7 +105,7 @@ public interface SourceHead {
     /**
      * All that a worker needs to read any of these snapshots.
      *
-     * @param spelled whether entries get their {@code spelling}, which nodes below feature level 4 cannot read
+     * @param spelled whether entries get their {@code spelling}
      */
     String layout(boolean spelled);
 

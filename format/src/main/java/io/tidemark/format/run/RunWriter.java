@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Indexes files: the one routine behind backfill, stragglers and compaction. Its memory is bounded for any input. It is safe to share, and worth sharing, since it keeps its buffers between calls. */
 public final class RunWriter {
@@ -58,7 +59,7 @@ public final class RunWriter {
      * Returns the shards of a run that covers the files in this order; none if they have no rows.
      */
     public List<Shard> index(IndexSpec index, List<ParquetSource> files, RunUse use, Supplier<String> newLocation) {
-        return sort(index, files, file -> index.entries(parquet.open(file)), use, newLocation);
+        return sort(index, null, files, file -> index.entries(parquet.open(file)), use, newLocation);
     }
 
     /** For several indexes of the same files, whose columns are then read together where they lie together. */
@@ -100,7 +101,7 @@ public final class RunWriter {
                 later.forEach(other -> reads.wantLater(file, rangesOf(other, reader)));
                 return index.entries(reader);
             };
-            return sort(index, files, scanOf, use, newLocation);
+            return sort(index, EntryShape.of(index), files, scanOf, use, newLocation);
         }
 
         @Override
@@ -133,6 +134,7 @@ public final class RunWriter {
 
     private List<Shard> sort(
             IndexSpec index,
+            @Nullable EntryShape shape,
             List<ParquetSource> files,
             Function<ParquetSource, KeyScan> scanOf,
             RunUse use,
@@ -142,7 +144,7 @@ public final class RunWriter {
                 .map(file -> new ExternalSort.FileKeys(
                         file.location(), file.rows(), sink -> runCounted(scans.next(), 0, Integer.MAX_VALUE, sink)))
                 .toList();
-        return sort.storing(EntryShape.of(index)).sort(index.layout(), keys, use, newLocation);
+        return sort.storing(shape).sort(index.layout(), keys, use, newLocation);
     }
 
     /** A file's pages cannot be made smaller, so caches, sorts and merges make do with less. */
