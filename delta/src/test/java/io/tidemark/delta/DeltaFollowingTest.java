@@ -796,6 +796,28 @@ class DeltaFollowingTest {
                 .noneMatch(advice -> advice.contains("tidemark compact"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPurgeLeavesARewrittenFileToTheSourceAndGivesNoAllClear(boolean byVectorFirst) {
+        follow();
+        if (byVectorFirst) {
+            commit(action("add", "a", 1), action("remove", "a"));
+        }
+        write("b", 0, 2);
+        commit(byVectorFirst ? action("remove", "a", 1) : action("remove", "a"), action("add", "b"));
+        assertThat(column("id")).containsExactly(0, 2);
+        server.execute("t", new Clean(0L, true));
+
+        List<Unerased.Holder> left =
+                new Unerased(node, server.table("t")).imported().toList();
+        assertThat(left).extracting(Unerased.Holder::uri).startsWith(PLACE);
+        assertThat(left).anyMatch(holder -> !byVectorFirst || holder.uri().equals(PLACE + "a"));
+        assertThat(left).allSatisfy(holder -> {
+            assertThat(holder.reason()).isEqualTo(Unerased.Reason.SOURCE);
+            assertThat(holder.advice()).contains("VACUUM").doesNotContain("delete");
+        });
+    }
+
     @Test
     void aMissingFileIsDamageOnlyWhileTheLatestVersionNeedsIt() {
         write("b", 3);

@@ -45,6 +45,7 @@ import io.tidemark.timeline.state.DeleteLogRun;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.FilesByLocation;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
@@ -101,8 +102,10 @@ public record Unerased(NodeContext node, TableState state) {
         DEAD_ROWS,
         /** Older instants need a file that compaction has replaced. */
         RETAINED,
-        /** A file outside the store is no longer needed, and is its owner's to delete. */
+        /** The table no longer needs an imported file. Nothing shows whether another table does. */
         RELEASED,
+        /** A followed table's source, or a file that has left it. Only the source knows what its other snapshots need. */
+        SOURCE,
         /** Commits' keys, and the rows that they kill, await settling. */
         UNSETTLED,
         /** An index has entries of expired files, or is being built. */
@@ -126,6 +129,7 @@ public record Unerased(NodeContext node, TableState state) {
     /** The files outside the store. Those with unsettled deletes are not known yet, which one entry says. */
     public Stream<Holder> imported() {
         return joined(List.of(
+                this::source,
                 this::unsettled,
                 () -> dataFiles(true),
                 this::released,
@@ -183,10 +187,26 @@ public record Unerased(NodeContext node, TableState state) {
                                 file.source().location(),
                                 Reason.DEAD_ROWS,
                                 file.deadRows(),
-                                state.following() == null
-                                        ? "it is in use: run `tidemark compact --purge`"
-                                        : "it is in use: have the source rewrite it and expire its old snapshots, and then "
-                                                + PURGE));
+                                state.following() instanceof Following following
+                                        ? "it is in use: have the source rewrite it, " + expiryIn(following)
+                                                + ", and then " + PURGE
+                                        : "it is in use: run `tidemark compact --purge`"));
+    }
+
+    /** A rewrite may or may not have left rows out, and some of the source's snapshots were never followed. */
+    private Stream<Holder> source() {
+        return Stream.ofNullable(state.following())
+                .map(following -> new Holder(
+                        following.source().toString(),
+                        Reason.SOURCE,
+                        0,
+                        "the source's own files have not been checked, and its older "
+                                + (following.source().delta() ? "versions" : "snapshots, tags and branches")
+                                + " keep erased rows: " + expiryIn(following)));
+    }
+
+    private static String expiryIn(Following following) {
+        return following.source().delta() ? "run VACUUM on the source" : "expire the source's old snapshots";
     }
 
     private Stream<Holder> released() {
@@ -202,11 +222,22 @@ public record Unerased(NodeContext node, TableState state) {
                                 Reason.UNLISTED_IMPORTS,
                                 file.deadRows(),
                                 "it cannot be listed, so nothing shows whether a replaced file is back. Keep it: it may have files in use")
-                        : holder(
-                                file.location(),
-                                Reason.RELEASED,
-                                file.deadRows(),
-                                "this table no longer needs it: delete it yourself"));
+                        : released(file));
+    }
+
+    private Holder released(ReleasedFiles.Released file) {
+        return state.following() instanceof Following following
+                ? holder(
+                        file.location(),
+                        Reason.SOURCE,
+                        file.deadRows(),
+                        "it is the source's, which may still need it: " + expiryIn(following))
+                : holder(
+                        file.location(),
+                        Reason.RELEASED,
+                        file.deadRows(),
+                        "this table no longer needs it. Keep it while another does, such as an Iceberg table that it"
+                                + " was imported from. Otherwise it is yours to delete");
     }
 
     private Stream<Holder> lostLists() {
