@@ -52,6 +52,7 @@ public final class IcebergSources implements Sources, AutoCloseable {
     private static final int NEWEST_FORMAT_VERSION = 3;
     private static final Duration LONGEST_LOOK = Duration.ofSeconds(30);
     private static final Duration GAP_OF_RECONNECTS = Duration.ofSeconds(10);
+    private static final Duration GAP_OF_CONFIG_READS = Duration.ofMinutes(1);
 
     private final Scheduler scheduler;
     private final ObjectStore ownStore;
@@ -62,6 +63,7 @@ public final class IcebergSources implements Sources, AutoCloseable {
     private final Map<String, SourceCatalog> catalogs = new TreeMap<>();
     private final Map<SourceName, Looks<TableMetadata>> looks = new ConcurrentHashMap<>();
     private final Map<String, Long> reconnectedNanos = new ConcurrentHashMap<>();
+    private final Map<String, Long> configReadNanos = new ConcurrentHashMap<>();
 
     /** @param properties of each catalog, by its name, as Spark takes them */
     public IcebergSources(
@@ -210,9 +212,12 @@ public final class IcebergSources implements Sources, AutoCloseable {
 
     /** Some catalogs give such an answer to an old token, so a new one is still tried now and then. */
     private boolean mayReconnect(String catalog) {
+        return isDue(reconnectedNanos, catalog, GAP_OF_RECONNECTS);
+    }
+
+    private boolean isDue(Map<String, Long> lastNanos, String catalog, Duration gap) {
         long now = scheduler.nanoTime();
-        return reconnectedNanos.merge(catalog, now, (last, _) -> now - last < GAP_OF_RECONNECTS.toNanos() ? last : now)
-                == now;
+        return lastNanos.merge(catalog, now, (last, _) -> now - last < gap.toNanos() ? last : now) == now;
     }
 
     /** The library would read the parts of the draft that it knows, and pass over the rest. */
@@ -237,6 +242,10 @@ public final class IcebergSources implements Sources, AutoCloseable {
     }
 
     private TableMetadata load(SourceCatalog catalog, SourceName name) {
+        if (configReadNanos.putIfAbsent(name.catalog(), scheduler.nanoTime()) != null
+                && isDue(configReadNanos, name.catalog(), GAP_OF_CONFIG_READS)) {
+            scheduler.start(catalog::rereadConfig);
+        }
         CompletableFuture<TableMetadata> loading = scheduler.fork(() -> {
             try {
                 loads.increment();

@@ -12,14 +12,33 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.tidemark.core.ErrorCode;
 import java.io.IOException;
+import java.util.Map;
 import org.apache.iceberg.rest.RESTSerializers;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponseParser;
 
-/** Refuses a table whose REST catalog demands a row filter or a mask. Iceberg's client would drop them unseen. */
+/**
+ * Refuses a table whose REST catalog demands a row filter, a mask, or the use of its own plans, which may withhold rows. Iceberg's
+ * client would drop the first two unseen, and a follower reads manifests.
+ */
 final class ReadRestrictions extends JsonDeserializer<LoadTableResponse> {
-    /** As that of Iceberg's client, which is not public. */
-    static final ObjectMapper MAPPER = mapper();
+    static final String PLANNING_MODE = "scan-planning-mode";
+
+    private static final String ALLOWED = "tidemark.allow-client-planning";
+    private static final String BY_CLIENT = "client";
+
+    private final String modeOfCatalog;
+    private final boolean allowsClientPlanning;
+
+    /** @param config the operator's properties, merged with the catalog's */
+    ReadRestrictions(Map<String, String> config) {
+        this.modeOfCatalog = planningModeIn(config);
+        this.allowsClientPlanning = Boolean.parseBoolean(config.get(ALLOWED));
+    }
+
+    static String planningModeIn(Map<String, String> config) {
+        return config.getOrDefault(PLANNING_MODE, BY_CLIENT);
+    }
 
     @Override
     public LoadTableResponse deserialize(JsonParser parser, DeserializationContext context) throws IOException {
@@ -28,6 +47,16 @@ final class ReadRestrictions extends JsonDeserializer<LoadTableResponse> {
             throw ErrorCode.INVALID.error(
                     "Cannot follow a table with read-restrictions: Tidemark applies no row filter and no mask."
                             + " Give it an identity in the catalog that may read the whole table.");
+        }
+        String mode = reply.path("config").path(PLANNING_MODE).asText(modeOfCatalog);
+        if (!mode.equalsIgnoreCase(BY_CLIENT)) {
+            if (!allowsClientPlanning) {
+                throw ErrorCode.INVALID.error("Cannot follow a table with " + PLANNING_MODE + "=" + mode
+                        + ": Tidemark reads its manifests, and would serve rows that the catalog's plans withhold."
+                        + " If it may read the whole table, put " + ALLOWED + "=true in the catalog's file.");
+            }
+            // Iceberg's client would insist on the endpoint for plans.
+            reply.withObjectProperty("config").put(PLANNING_MODE, BY_CLIENT);
         }
         return IssuedSecrets.noted(LoadTableResponseParser.fromJson(reply));
     }
@@ -39,7 +68,8 @@ final class ReadRestrictions extends JsonDeserializer<LoadTableResponse> {
                 || restriction.path("type").asText().equals("true");
     }
 
-    private static ObjectMapper mapper() {
+    /** As that of Iceberg's client, which is not public. */
+    ObjectMapper mapper() {
         ObjectMapper mapper = new ObjectMapper()
                 .setVisibility(PropertyAccessor.FIELD, JsonAutoDetect.Visibility.ANY)
                 .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -47,6 +77,6 @@ final class ReadRestrictions extends JsonDeserializer<LoadTableResponse> {
         RESTSerializers.registerAll(mapper);
         return mapper.registerModules(
                 IssuedSecrets.noting(),
-                new SimpleModule("read-restrictions").addDeserializer(LoadTableResponse.class, new ReadRestrictions()));
+                new SimpleModule("read-restrictions").addDeserializer(LoadTableResponse.class, this));
     }
 }

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.store.Locations;
 import io.tidemark.timeline.state.SourceName;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -146,6 +147,23 @@ final class SourceCatalog implements AutoCloseable {
         return TableIdentifier.of(source.levels().toArray(String[]::new));
     }
 
+    /** A client reads its catalog's configuration only when it connects, and that may come to demand the catalog's plans. */
+    void rereadConfig() {
+        if (client.get() instanceof Client old && old.closer instanceof RESTSessionCatalog known) {
+            try (RESTSessionCatalog fresh = restClient(name, properties, _ -> io)) {
+                if (!ReadRestrictions.planningModeIn(fresh.properties())
+                        .equals(ReadRestrictions.planningModeIn(known.properties()))) {
+                    reconnect();
+                }
+            } catch (IOException | RuntimeException e) {
+                LOG.debug(
+                        "Cannot read the configuration of catalog {}: {}",
+                        name,
+                        secrets().hiddenIn(e.toString()));
+            }
+        }
+    }
+
     /** The next load connects again. It waits for the loads of other tables to end. */
     void reconnect() {
         if (client.getAndSet(null) instanceof Client old) {
@@ -202,11 +220,14 @@ final class SourceCatalog implements AutoCloseable {
                 config -> HTTPClient.builder(config)
                         .uri(config.get(CatalogProperties.URI))
                         .withHeaders(RESTUtil.configHeaders(config))
-                        .withObjectMapper(ReadRestrictions.MAPPER)
+                        .withObjectMapper(new ReadRestrictions(config).mapper())
                         .build(),
                 (_, config) -> fileIo.apply(config));
         try {
-            catalog.initialize(name, properties);
+            Map<String, String> own = new HashMap<>(properties);
+            // In a file that was written for Spark it is a wish, and no demand of the catalog's.
+            own.remove(ReadRestrictions.PLANNING_MODE);
+            catalog.initialize(name, own);
             return catalog;
         } catch (RuntimeException e) {
             closeQuietly(catalog);

@@ -57,6 +57,7 @@ public final class RestCatalogServer implements AutoCloseable {
     /** A header. Once such a writer has lost a commit, the others' commits wait for its next try. */
     public static final String FAVOURED = "X-Favoured";
 
+    private static final String PLANNING_MODE = "scan-planning-mode";
     private static final long LONGEST_TURN_SECONDS = 60;
 
     private final Map<String, String> jdbcProperties;
@@ -73,6 +74,8 @@ public final class RestCatalogServer implements AutoCloseable {
     private volatile CompletableFuture<?> silence = CompletableFuture.completedFuture(true);
     private final AtomicReference<Runnable> afterNextLoad = new AtomicReference<>(() -> {});
     private volatile String forbiddenEnding = "?";
+    private volatile @Nullable String planningOfCatalog;
+    private volatile @Nullable String planningOfTables;
     private volatile boolean awayForFollowers;
     private volatile @Nullable String restrictions;
     private volatile boolean awayForFullLoads;
@@ -144,6 +147,12 @@ public final class RestCatalogServer implements AutoCloseable {
     /** @param json the {@code read-restrictions} of every table, or null for none */
     public void restrictReads(@Nullable String json) {
         restrictions = json;
+    }
+
+    /** Each is a {@code scan-planning-mode}, or null for none. */
+    public void demandPlanning(@Nullable String ofCatalog, @Nullable String ofTables) {
+        planningOfCatalog = ofCatalog;
+        planningOfTables = ofTables;
     }
 
     /** Adds these fields to a table's description, for clients that ask for credentials. */
@@ -253,6 +262,9 @@ public final class RestCatalogServer implements AutoCloseable {
                     if (exchange.getRequestHeaders().containsKey("X-Iceberg-Access-Delegation")) {
                         yield JSON.<ObjectNode>valueToTree(reply).setAll(JSON.<ObjectNode>valueToTree(vended));
                     }
+                    if (planningOfTables instanceof String mode) {
+                        yield JSON.<ObjectNode>valueToTree(reply).putPOJO("config", Map.of(PLANNING_MODE, mode));
+                    }
                     yield restrictions instanceof String some
                             ? JSON.<ObjectNode>valueToTree(reply).set("read-restrictions", JSON.readTree(some))
                             : reply;
@@ -260,7 +272,11 @@ public final class RestCatalogServer implements AutoCloseable {
             };
         }
         return switch (exchange.getRequestMethod() + " " + path) {
-            case "GET /v1/config" -> ConfigResponse.builder().build();
+            case "GET /v1/config" ->
+                (planningOfCatalog instanceof String mode
+                                ? ConfigResponse.builder().withDefault(PLANNING_MODE, mode)
+                                : ConfigResponse.builder())
+                        .build();
             case "GET /v1/namespaces" -> CatalogHandlers.listNamespaces(catalog, Namespace.empty());
             case "GET /v1/namespaces/db" -> CatalogHandlers.loadNamespace(catalog, NAMESPACE);
             case "GET /v1/namespaces/db/tables" -> CatalogHandlers.listTables(catalog, NAMESPACE);
