@@ -26,3 +26,5 @@ Writing the note as the node dies would miss the kernel's kill and `ExitOnOutOfM
 **Cost.** A node that was killed writes that file whenever the kinds of its long tasks change, until its next orderly stop. Quick tasks, reads and tasks for one named worker are not counted.
 
 **Test.** `OwnDeathsTest`. On a real node that we killed at each start of a build's task, the third death gave a rest of 2 s, and the build then ended. No real task was made to end a node.
+
+The failure and the bans above [were later deleted](killed-workers-failed-a-build.md), since they failed builds on spot machines.

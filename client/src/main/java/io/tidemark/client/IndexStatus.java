@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An index, and how far its build has come.
  *
- * @param reason why it failed
+ * @param reason why it failed, or why its build is delayed
  * @param debtFiles files that no run covers yet; lookups read them directly
  * @param duplicateKeys rows of a first import that repeat a key; a record-key index counts them after it is ready
  */

@@ -23,6 +23,7 @@ public final class ProgressBar {
     private final Terminal terminal;
     private final Deque<Sample> samples = new ArrayDeque<>();
     private String loggedPhase = "";
+    private boolean delayed;
     private long loggedNanos;
 
     public ProgressBar(Terminal terminal) {
@@ -47,6 +48,11 @@ public final class ProgressBar {
             return;
         }
         String phase = Objects.requireNonNullElse(status.phase(), "building");
+        if (status.reason() instanceof String reason && !delayed) {
+            clear();
+            terminal.err().println(reason);
+        }
+        delayed = status.reason() != null;
         show(percent(status), phase, pace(status, nanos), nanos);
     }
 

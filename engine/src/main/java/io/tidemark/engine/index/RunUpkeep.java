@@ -32,6 +32,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -50,10 +51,15 @@ public final class RunUpkeep {
 
     private static final int LOOKS_PER_PERIOD = 16;
 
+    /** With this many under way no more are begun, so a backlog makes larger merges and not a longer queue. */
+    private static final int QUICK_MERGES_UNDER_WAY = 2;
+
     private final Term term;
     private final IndexSpec index;
     private final KeptEntries entries;
     private final Set<Long> merging = ConcurrentHashMap.newKeySet();
+
+    private final AtomicInteger quickMerges = new AtomicInteger();
 
     /** The runs below this id have been considered for merging. */
     private volatile long consideredRuns = -1;
@@ -89,13 +95,30 @@ public final class RunUpkeep {
             consideredRuns = -1;
             return;
         }
-        for (List<StoredRun> group : groups) {
-            if (claim(group)) {
-                term.scheduler()
-                        .start(() -> term.lifetime()
-                                .attempt("Merging runs", () -> mergeClaimed(group, Map.of(), Term.PATIENCE, true)));
-            }
+        if (quickMerges.get() >= QUICK_MERGES_UNDER_WAY && groups.removeIf(this::isQuick)) {
+            consideredRuns = -1;
         }
+        groups.stream().filter(this::claim).forEach(this::startClaimed);
+    }
+
+    private void startClaimed(List<StoredRun> group) {
+        int quick = isQuick(group) ? 1 : 0;
+        quickMerges.addAndGet(quick);
+        term.scheduler().start(() -> {
+            try {
+                term.lifetime().attempt("Merging runs", () -> mergeClaimed(group, Map.of(), Term.PATIENCE, true));
+            } finally {
+                quickMerges.addAndGet(-quick);
+            }
+        });
+    }
+
+    private boolean isQuick(List<StoredRun> group) {
+        return laneFor(group.stream().mapToLong(stored -> stored.run().rows()).sum()) == Lane.QUICK;
+    }
+
+    private Lane laneFor(long rows) {
+        return rows <= 4 * term.settings().smallRunRows() ? Lane.QUICK : Lane.UPKEEP;
     }
 
     /**
@@ -328,8 +351,7 @@ public final class RunUpkeep {
         if (IndexTasks.coveredRows(inputs) == 0) {
             return Run.merged(inputs, List.of());
         }
-        long rows = inputs.stream().mapToLong(Run::rows).sum();
-        Lane lane = rows <= 4 * term.settings().smallRunRows() ? Lane.QUICK : Lane.UPKEEP;
+        Lane lane = laneFor(inputs.stream().mapToLong(Run::rows).sum());
         TaskGroup tasks = new TaskGroup(lane, true);
         boolean enclose = term.board().queued(lane) < LONGEST_QUEUE_FOR_ENCLOSURES;
         List<List<Shard>> shards = job.awaitAll(MergePlan.ranges(inputs, cuts(inputs)).stream()

@@ -16,6 +16,7 @@ import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.DeleteWhere;
 import io.tidemark.engine.command.DropIndex;
 import io.tidemark.engine.command.DropTable;
+import io.tidemark.engine.command.ExplainDelay;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.command.Guarded;
 import io.tidemark.engine.command.LimitIndex;
@@ -96,6 +97,7 @@ public final class WireTypes implements Smile.Subtypes {
             Commit.class,
             ReportedCommit.class,
             CountRejections.class,
+            ExplainDelay.class,
             AddColumn.class,
             FollowCommand.class,
             AlterTable.class,

@@ -50,7 +50,8 @@ record IndexRoutes(Server server, Scheduler scheduler) {
         exchange.queryInteger(WAIT)
                 .map(millis -> Duration.ofMillis(Math.min(millis, LONGEST_WAIT_MILLIS)))
                 .ifPresent(wait -> server.awaitBuild(Paths.table(exchange), Paths.index(exchange), wait));
-        return view(exchange, Paths.index(exchange));
+        Index index = server.index(Paths.table(exchange), Paths.index(exchange));
+        return Views.of(server).index(index, index.building() ? server.delayOfBuilds(Paths.table(exchange)) : null);
     }
 
     private Object create(Exchange exchange) {
@@ -81,7 +82,7 @@ record IndexRoutes(Server server, Scheduler scheduler) {
         }
         Index index = end(target, name, DropIndex::new);
         LOG.info("Dropped index {} of table {}", index.name(), Paths.table(exchange));
-        return Views.of(server).index(index);
+        return Views.of(server).index(index, null);
     }
 
     private Object abort(Exchange exchange) {
@@ -114,7 +115,7 @@ record IndexRoutes(Server server, Scheduler scheduler) {
     }
 
     private Object view(Exchange exchange, String name) {
-        return Views.of(server).index(server.index(Paths.table(exchange), name));
+        return Views.of(server).index(server.index(Paths.table(exchange), name), null);
     }
 
     private static Layout layout(String name) {

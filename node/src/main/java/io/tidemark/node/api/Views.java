@@ -74,12 +74,15 @@ record Views(Server server, boolean hasWorkers) {
     }
 
     ArrayNode indexes(TableState table) {
+        Collection<Index> indexes = table.indexes().values();
+        String delay = indexes.stream().anyMatch(Index::building) ? server.delayOfBuilds(table.name()) : null;
         return Json.MAPPER
                 .createArrayNode()
-                .addAll(table.indexes().values().stream().map(this::index).toList());
+                .addAll(indexes.stream().map(index -> index(index, delay)).toList());
     }
 
-    ObjectNode index(Index index) {
+    /** @param delay why the table's builds are delayed, if they are */
+    ObjectNode index(Index index, @Nullable String delay) {
         Collection<StoredRun> runs = index.coverage().runs().values();
         ObjectNode view = Json.object()
                 .put("name", index.name())
@@ -90,7 +93,7 @@ record Views(Server server, boolean hasWorkers) {
                 .put("layout", lowerCase(index.spec().layout()))
                 .put("max_rows_per_second", index.maxRowsPerSecond() == 0 ? null : index.maxRowsPerSecond())
                 .put("state", lowerCase(index.status()))
-                .put("reason", index.reason())
+                .put("reason", index.building() ? delay : index.reason())
                 .put("phase", phase(index))
                 .put("rows_done", index.rowsDone())
                 .put("rows_merged", index.rowsMerged())

@@ -96,7 +96,7 @@ function progress(table, index, now) {
   const pace = index.phase === "waiting for a worker" ? "" : estimate(index, ratesOf(table, index, now));
   const limit = index.max_rows_per_second ? `limited to ${plural(index.max_rows_per_second, "row")} a second` : "";
   const bar = element("progress", { value: Math.min(done / Math.max(1, index.rows_total), 0.99) });
-  return element("span", {}, bar, rows, ...[pace, limit].map((line) => element("div", { class: "quiet" }, line)));
+  return element("span", {}, bar, rows, ...[pace, limit, index.reason ?? ""].map((line) => element("div", { class: "quiet" }, line)));
 }
 
 /**

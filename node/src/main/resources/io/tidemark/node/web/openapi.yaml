@@ -1122,7 +1122,7 @@ components:
         layout: {type: string, enum: [sorted, hash]}
         max_rows_per_second: {type: [integer, "null"], format: int64}
         state: {type: string, enum: [building, ready, failed]}
-        reason: {type: [string, "null"], description: "Why it failed"}
+        reason: {type: [string, "null"], description: "Why it failed, or why its build is delayed"}
         phase: {type: string, description: "While it is building"}
         rows_done: {$ref: "#/components/schemas/Long", description: "Rows that the backfill has sorted"}
         rows_merged: {$ref: "#/components/schemas/Long", description: "Rows that it has also merged"}

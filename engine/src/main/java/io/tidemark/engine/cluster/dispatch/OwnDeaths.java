@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -26,6 +27,8 @@ public final class OwnDeaths implements AutoCloseable {
 
     /** It has a line of deaths and subject for each suspect, and only an orderly stop deletes it. */
     private static final String NOTE = "deaths";
+
+    private static final String OF_TABLE = " of table ";
 
     /** The node's own disk may hang. */
     private static final Duration DISK_WAIT = Duration.ofMillis(500);
@@ -74,7 +77,7 @@ public final class OwnDeaths implements AutoCloseable {
                                 + " If it ran out of memory, give it more. To try again at once, stop it with SIGTERM and start it.",
                         count,
                         subject,
-                        Duration.ofNanos(Casualties.restAfter(count)).toSeconds());
+                        Duration.ofNanos(restAfter(count)).toSeconds());
             }
         });
     }
@@ -83,7 +86,7 @@ public final class OwnDeaths implements AutoCloseable {
     synchronized boolean mayRun(Ticket ticket, WorkerState seat) {
         return !url.equals(seat.url)
                 || !isSuspect(ticket)
-                || (scheduler.nanoTime() - startNanos >= Casualties.restAfter(deaths.getOrDefault(subjectOf(ticket), 0))
+                || (scheduler.nanoTime() - startNanos >= restAfter(deaths.getOrDefault(subjectOf(ticket), 0))
                         && ticketsOf(seat).noneMatch(this::isSuspect));
     }
 
@@ -91,6 +94,14 @@ public final class OwnDeaths implements AutoCloseable {
         if (!deaths.isEmpty()) {
             deaths.remove(subjectOf(ticket));
         }
+    }
+
+    synchronized Optional<String> delayOf(String table) {
+        return deaths.entrySet().stream()
+                .filter(suspect -> suspect.getValue() >= Casualties.DEATHS_OF_A_SUSPECT
+                        && suspect.getKey().contains(OF_TABLE + table))
+                .max(Map.Entry.comparingByValue())
+                .map(suspect -> Casualties.describe(suspect.getValue(), suspect.getKey()));
     }
 
     /** Counts a death against the seat's tasks beforehand. Running the result waits for the disk, before they are handed out. */
@@ -144,6 +155,10 @@ public final class OwnDeaths implements AutoCloseable {
                                 && suspect.getKey().equals(subjectOf(ticket)));
     }
 
+    private static long restAfter(int deaths) {
+        return Casualties.restAfter(deaths, Lane.BUILD);
+    }
+
     /** Somebody is waiting for any other task. */
     private static boolean isWatched(Ticket ticket) {
         return !ticket.bound && (ticket.group.lane == Lane.BUILD || ticket.group.lane == Lane.UPKEEP);
@@ -158,6 +173,6 @@ public final class OwnDeaths implements AutoCloseable {
     }
 
     private static String placeOf(Ticket ticket) {
-        return " of table " + ticket.table + (ticket.owner.isEmpty() ? "" : " (" + ticket.owner + ")");
+        return OF_TABLE + ticket.table + (ticket.owner.isEmpty() ? "" : " (" + ticket.owner + ")");
     }
 }

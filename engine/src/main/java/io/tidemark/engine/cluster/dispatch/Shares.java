@@ -40,7 +40,7 @@ final class Shares {
     }
 
     LaneQueue queue(Lane lane) {
-        return queues.computeIfAbsent(lane, _ -> new LaneQueue());
+        return queues.computeIfAbsent(lane, _ -> new LaneQueue(lane));
     }
 
     boolean nothingWaits() {

@@ -52,8 +52,6 @@ public final class TaskBoard implements StoreQueues.Workers {
     private final WritesInFlight writes;
     private final OpenSeats open = new OpenSeats();
     private final Casualties casualties = new Casualties();
-    /** They fail at the next review, outside the lock. */
-    private final List<Ticket> banned = new ArrayList<>();
 
     private @Nullable OwnDeaths ownDeaths;
     private long nextLeaseId;
@@ -260,13 +258,6 @@ public final class TaskBoard implements StoreQueues.Workers {
         List<Ticket> stranded = new ArrayList<>();
         review(stranded);
         stranded.forEach(ticket -> ticket.result.complete(WORKER_GONE));
-        takeBanned().forEach(ticket -> ticket.result.complete(Result.of(Casualties.failureOf(ticket))));
-    }
-
-    private synchronized List<Ticket> takeBanned() {
-        List<Ticket> taken = List.copyOf(banned);
-        banned.clear();
-        return taken;
     }
 
     private synchronized void review(List<Ticket> stranded) {
@@ -275,8 +266,8 @@ public final class TaskBoard implements StoreQueues.Workers {
             if (now - seat.heardNanos > SILENCE_NANOS) {
                 for (long id : List.copyOf(seat.leases.keySet())) {
                     Ticket ticket = giveUp(seat, id);
-                    if (!seat.wasStopped && casualties.diedUnder(ticket, seat.worker, seats.values(), now)) {
-                        banned.add(ticket);
+                    if (!seat.wasStopped) {
+                        casualties.diedUnder(ticket, seat.worker, now);
                     }
                 }
                 open.remove(seat);
@@ -330,6 +321,11 @@ public final class TaskBoard implements StoreQueues.Workers {
         seats.forEach((worker, seat) ->
                 seat.standing.reason(scheduler.nanoTime()).ifPresent(why -> reasons.put(worker, why)));
         return reasons;
+    }
+
+    /** Says which task of the table is delayed because workers keep dying under it, if any is. */
+    public synchronized Optional<String> delayOf(String tableId) {
+        return casualties.delayOf(tableId).or(() -> ownDeaths == null ? Optional.empty() : ownDeaths.delayOf(tableId));
     }
 
     /** Of the workers that are polling and serve their pieces. */
@@ -416,10 +412,6 @@ public final class TaskBoard implements StoreQueues.Workers {
         Map<Long, Ticket> given = new LinkedHashMap<>();
         for (Ticket ticket = next(seat, spread); ticket != null; ticket = next(seat, spread)) {
             ticket.task();
-            if (casualties.isBanned(ticket, now)) {
-                banned.add(ticket);
-                continue;
-            }
             ticket.startedNanos = now;
             shares.queue(ticket.group.lane).count(ticket, 1);
             seat.leases.put(nextLeaseId, new WorkerState.Lease(ticket, now));

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Ticket {
     final String table;
 
-    /** The index or deletion that it is for, if any. A ban reaches no other. */
+    /** The index or deletion that it is for, if any. Its deaths count against no other. */
     final String owner;
 
     final TaskGroup group;

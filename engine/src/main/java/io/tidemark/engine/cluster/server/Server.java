@@ -17,6 +17,7 @@ import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.engine.command.Alteration;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.DropTable;
+import io.tidemark.engine.command.ExplainDelay;
 import io.tidemark.engine.command.SequencerRequest;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.index.KeptEntries;
@@ -44,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers for every table in a store, and sequences those for which it wrote the last fence. */
 public final class Server implements AutoCloseable {
@@ -234,6 +236,15 @@ public final class Server implements AutoCloseable {
                 open(table),
                 longest,
                 state -> state.findIndex(name).filter(Index::building).isPresent());
+    }
+
+    /** Why the table's builds are delayed, if its sequencer knows of a reason and answers at once. */
+    public @Nullable String delayOfBuilds(String table) {
+        try {
+            return execute(table, new ExplainDelay()).reason();
+        } catch (TidemarkException unanswered) {
+            return null;
+        }
     }
 
     private void awaitWhile(HostedTable table, Duration longest, Predicate<TableState> test) {

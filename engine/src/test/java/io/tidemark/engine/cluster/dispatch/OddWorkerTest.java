@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -60,18 +61,54 @@ class OddWorkerTest {
     }
 
     @Test
-    void aTaskThatEndsEachOfItsWorkersFailsAndItsLikeAreHeldBack() {
+    void aTaskThatEndsEachOfItsWorkersIsTriedEverMoreRarelyAndNeverFails() {
         CompletableFuture<Result> task = submit();
-        assertThat(deathsWithin(Duration.ofMinutes(3))).isEqualTo(Casualties.MOST_DEATHS);
-        assertThat(task.getNow(null).failure().message()).contains("One worker after another");
+        assertThat(deathsWithin(Duration.ofMinutes(3))).isBetween(8, 10);
+        deathsWithin(Duration.ofHours(2));
+        assertThat(deathsWithin(Duration.ofHours(1))).isBetween(5, 6);
 
-        CompletableFuture<Result> again = submit();
-        assertThat(deathsWithin(Duration.ofMinutes(10))).isZero();
-        assertThat(again.getNow(null).failure().code()).isEqualTo(ErrorCode.TOO_LARGE);
+        assertThat(task).isNotDone();
+        assertThat(board.delayOf("").orElseThrow()).contains("have died", "ListUnnamed", "memory");
+        assertThat(board.delayOf("another")).isEmpty();
 
-        CompletableFuture<Result> trial = submit();
-        assertThat(deathsWithin(Duration.ofMinutes(3))).isOne();
-        assertThat(trial).isDone();
+        pass(Duration.ofMinutes(10));
+        assertThat(work("sound", null)).isOne();
+        assertThat(task.join().failure()).isNull();
+        assertThat(board.delayOf("")).isEmpty();
+    }
+
+    @Test
+    void aQuickTaskRunsSoonAfterAnyNumberOfDeaths() {
+        CompletableFuture<Result> task = board.submit(new ListUnnamed("", 0, new long[0]), new TaskGroup(Lane.QUICK));
+        deathsWithin(Duration.ofHours(1));
+
+        pass(Duration.ofSeconds(20));
+
+        assertThat(work("sound", null)).isOne();
+        assertThat(task.join().failure()).isNull();
+    }
+
+    @Test
+    void aQuickSuspectDoesNotWaitForALongOne() {
+        submit();
+        assertThat(deathsWithin(Duration.ofSeconds(15))).isEqualTo(Casualties.DEATHS_OF_A_SUSPECT);
+        pass(Duration.ofSeconds(1));
+        Set<Long> running = Set.of(poll("sound").getFirst().id());
+        Supplier<List<Message.Assignment>> pollOfSound =
+                () -> board.poll(new Message.Poll("sound", sequence++, 1, running, null))
+                        .tasks();
+        board.submit(new ListUnnamed("", 0, new long[0]), new TaskGroup(Lane.QUICK));
+        for (int i = 0; i < Casualties.DEATHS_OF_A_SUSPECT; i++) {
+            assertThat(poll("dies-" + i)).hasSize(1);
+            clock.pass(Duration.ofSeconds(5));
+            assertThat(pollOfSound.get()).isEmpty();
+            board.review();
+        }
+        assertThat(pollOfSound.get()).isEmpty();
+
+        pass(Duration.ofSeconds(1));
+
+        assertThat(pollOfSound.get()).extracting(Message.Assignment::lane).containsExactly(Lane.QUICK);
     }
 
     @Test
@@ -93,34 +130,35 @@ class OddWorkerTest {
     }
 
     @Test
-    void aTaskThatEndsTheOnlyWorkerAgainAndAgainFails() {
+    void aTaskThatEndsTheOnlyWorkerAgainAndAgainOnlyWaits() {
         CompletableFuture<Result> task = submit();
 
         for (int start = 0; start < 30; start++) {
             poll("only#" + start);
             pass(Duration.ofSeconds(5));
         }
+        pass(Duration.ofMinutes(1));
 
-        assertThat(task.getNow(null).failure().code()).isEqualTo(ErrorCode.TOO_LARGE);
+        assertThat(work("only#last", null)).isOne();
+        assertThat(task.join().failure()).isNull();
     }
 
     @Test
-    void aBanReachesNoOtherIndexOrDeletion() {
-        ListUnnamed alike = new ListUnnamed("", 0, new long[0]);
-        CompletableFuture<Result> fatal = board.submit("t", "index 1", () -> alike, group, null);
+    void aSuspectHoldsBackNoOtherTask() {
+        CompletableFuture<Result> fatal = submit();
         deathsWithin(Duration.ofMinutes(3));
-        assertThat(fatal).isDone();
 
-        CompletableFuture<Result> other = board.submit("t", "index 2", () -> alike, group, null);
+        CompletableFuture<Result> alike = submit();
 
         assertThat(work("sound", null)).isOne();
-        assertThat(other.join().failure()).isNull();
+        assertThat(alike.join().failure()).isNull();
+        assertThat(fatal).isNotDone();
     }
 
     @Test
     void aWorkerThatWasOnlySilentCountsAgainstNoTask() {
         CompletableFuture<Result> task = submit();
-        for (int i = 0; i < 3 * Casualties.MOST_DEATHS; i++) {
+        for (int i = 0; i < 6 * Casualties.DEATHS_OF_A_SUSPECT; i++) {
             assertThat(poll("paused")).hasSize(1);
             pass(Duration.ofSeconds(5));
         }
@@ -131,7 +169,7 @@ class OddWorkerTest {
     @Test
     void workersThatAreStoppedCountAgainstNoTask() {
         CompletableFuture<Result> task = submit();
-        for (int i = 0; i < 3 * Casualties.MOST_DEATHS; i++) {
+        for (int i = 0; i < 6 * Casualties.DEATHS_OF_A_SUSPECT; i++) {
             assertThat(poll("spot-" + i)).hasSize(1);
             board.noteStopping("spot-" + i);
             pass(Duration.ofSeconds(5));

@@ -51,7 +51,7 @@ class OwnDeathsTest {
     @Test
     void aTaskThatKeepsEndingItsNodeRestsLongerEachTime() {
         assertThat(IntStream.range(0, 8).map(_ -> new Life("t").secondsUntilATask()))
-                .containsExactly(0, 0, 0, 0, 2, 8, 32, 128);
+                .containsExactly(0, 0, 0, 0, 1, 4, 9, 16);
     }
 
     @Test
@@ -62,6 +62,8 @@ class OwnDeathsTest {
 
         assertThat(life.poll(OWN)).hasSize(1);
         assertThat(life.poll("http://another")).hasSize(1);
+        assertThat(life.board.delayOf("t").orElseThrow()).contains("died 5 times");
+        assertThat(life.board.delayOf("other")).isEmpty();
     }
 
     @Test

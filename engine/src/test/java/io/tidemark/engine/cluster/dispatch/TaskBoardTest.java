@@ -20,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TaskBoardTest {
     private static final Task<?> TASK = new ListUnnamed("", 0, new long[0]);
@@ -244,6 +246,21 @@ class TaskBoardTest {
         CompletableFuture<Result> brief = board.submit(TASK, new TaskGroup(Lane.UPKEEP, true));
         finish("worker", poll("worker"));
         assertThat(brief).isDone();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"QUICK, 1", "UPKEEP, 2", "BUILD, 2"})
+    void anEndlessStreamOfBriefTasksStarvesNoOthers(Lane lane, int polls) {
+        CompletableFuture<Result> plain = board.submit(TASK, new TaskGroup(lane));
+        CompletableFuture<Result> weighted = board.submit(TASK, TaskGroup.sharing(lane, 1));
+
+        for (int i = 0; i < polls; i++) {
+            IntStream.range(0, 20).forEach(_ -> board.submit(TASK, new TaskGroup(lane, true)));
+            finish("worker", poll("worker"));
+        }
+
+        assertThat(plain).isDone();
+        assertThat(weighted).isDone();
     }
 
     @Test
