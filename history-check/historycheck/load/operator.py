@@ -89,8 +89,8 @@ class Builder(Client):
         self._change("limit", {"max_rows_per_second": None}, index)
 
     def _change(self, kind: str, request: Json, index: Index) -> Call:
-        """Every other index is guarded by Tidemark-Seen, which makes late copies of these requests void."""
-        needs_a_header = index.name != f"index_{index.build}"
+        """Every limit and every other index is guarded by Tidemark-Seen, which makes late copies of these requests void."""
+        needs_a_header = kind == "limit" or index.name != f"index_{index.build}"
         guarded = index.build % 2 or needs_a_header
         while (call := self.call(kind, request, index.note() | (self._seen() if guarded else {}))).unknown:
             if not guarded:

@@ -110,7 +110,7 @@ final class StoredClusterMaker {
         shell.ok("table drop dropped --yes");
 
         shell.ok("table create settings id:long note:string --key id");
-        assertThat(refuseMissingColumnsWithNoHeader(url).statusCode()).isEqualTo(200);
+        shell.ok("table input settings --missing-columns refuse");
         shell.ok("table input settings --missing-columns null");
         shell.ok("write settings - --format csv", "id,note\n1,first\n");
         shell.ok("clean settings --purge");

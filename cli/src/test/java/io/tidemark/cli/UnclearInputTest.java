@@ -743,7 +743,7 @@ class UnclearInputTest {
     void anImportOfAnEarlierReleaseStaysGuardedOnceItsFirstFileIsForgotten() throws IOException {
         shell.ok("write forgotten_import - --format csv", "id,account\n7,8\n");
         shell.ok("compact forgotten_import --purge");
-        site.client.post("/v1/tables/forgotten_import/clean", Map.of("retain_seconds", 0));
+        shell.ok("clean forgotten_import --retain 0s");
         shell.save("late.csv", "id,account\n8,007\n");
         shell.fails(ExitCode.INVALID, "write forgotten_import late.csv", "--declare account");
     }

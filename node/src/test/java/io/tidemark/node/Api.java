@@ -19,12 +19,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.awaitility.core.ConditionFactory;
 
 /** A plain HTTP client, which checks every exchange against the description. Its JSON may quote with apostrophes. */
 record Api(HttpClient client, String url, Map<String, String> headers) {
     static final String PARQUET = "application/vnd.apache.parquet";
+    private static final Pattern NEEDS_SEEN = Pattern.compile(
+            "(?s)(\\S*/v1/tables/[^/]+)/(input |indexes/[^/]+/limit |clean .*retain_seconds|repair .*(give_up|trust|rewritten)).*");
     private static final HttpClient PLAIN =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -112,7 +116,10 @@ record Api(HttpClient client, String url, Map<String, String> headers) {
     }
 
     Api asSeenNow() {
-        JsonNode seen = get("").ok();
+        return asSeen(get("").ok());
+    }
+
+    private Api asSeen(JsonNode seen) {
         return with("Tidemark-Seen", seen.get("id").asText() + ":" + seen.get("instant"));
     }
 
@@ -140,7 +147,19 @@ record Api(HttpClient client, String url, Map<String, String> headers) {
         });
     }
 
+    /** Reads the table first if the request needs {@code Tidemark-Seen}. */
     Reply post(String path, String json) {
+        Matcher needy = NEEDS_SEEN.matcher(url + path + " " + json);
+        if (needy.matches() && !headers.containsKey("Tidemark-Seen")) {
+            Reply table = new Api(client, needy.group(1), headers).get("");
+            if (table.status() == 200) {
+                return asSeen(table.json()).post(path, json);
+            }
+        }
+        return postBare(path, json);
+    }
+
+    Reply postBare(String path, String json) {
         return postExactly(path, json.replace('\'', '"'));
     }
 

@@ -99,7 +99,7 @@ class LateCopiesTest {
     @Test
     void aClientThatPipelinesIsServedAndToldToSendTheRestAgain() throws IOException {
         try (Socket socket = sendAndFreeze("POST /v1/tables/t/indexes", NEW_INDEX)) {
-            write(socket, "GET /health", "");
+            write(socket, "GET /health", "", "");
             assertThat(thawAndRead(socket))
                     .contains(" 200 ", "Connection: close")
                     .containsOnlyOnce("HTTP/1.1");
@@ -110,13 +110,22 @@ class LateCopiesTest {
     private Socket sendAndFreeze(String request, String body) throws IOException {
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), freezing.port());
         socket.setTcpNoDelay(true);
-        write(socket, request, body);
+        // These are refused at once with no header.
+        write(
+                socket,
+                request,
+                request.matches(".*/(limit|clean)")
+                        ? "Tidemark-Seen: "
+                                + api.table("t").asSeenNow().headers().get("Tidemark-Seen") + "\r\n"
+                        : "",
+                body);
         frozen.acquireUninterruptibly();
         return socket;
     }
 
-    private static void write(Socket socket, String request, String body) throws IOException {
-        String head = request + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: " + body.length() + "\r\n\r\n";
+    private static void write(Socket socket, String request, String headers, String body) throws IOException {
+        String head = request + " HTTP/1.1\r\nHost: localhost\r\n" + headers + "Content-Length: " + body.length()
+                + "\r\n\r\n";
         socket.getOutputStream().write((head + body.replace('\'', '"')).getBytes(StandardCharsets.UTF_8));
     }
 

@@ -145,32 +145,21 @@ class RepeatedRequestsTest {
     }
 
     @Test
-    void noCopyOfABareSettingPutsItBackOrReachesTheNextTable() {
+    void noCopyOfABareChangeOfAnIndexReachesTheNextTable() {
         String index = "{'name': '%s', 'columns': ['n']}";
         Api tagged = table.with("Tidemark-Request", "e".repeat(32));
-        List<Supplier<Api.Reply>> settings = List.of(
-                () -> table.post("/indexes/i/limit", "{'max_rows_per_second': 7}"),
-                () -> table.post("/input", "{'missing_columns': 'null'}"));
-        List<Supplier<Api.Reply>> others = List.of(
+        List<Supplier<Api.Reply>> changes = List.of(
                 () -> tagged.post("/indexes", index.formatted("j")),
                 () -> table.post("/indexes/i/abort", ""),
                 () -> table.delete("/indexes/i"));
         table.write("n\n1\n");
         table.post("/indexes", index.formatted("i")).ok();
-        Stream.concat(settings.stream(), settings.stream())
-                .forEach(request -> request.get().ok());
-        table.post("/indexes/i/limit", "{'max_rows_per_second': 2}").ok();
-        table.post("/input", "{'missing_columns': 'refuse'}").ok();
-
-        settings.forEach(copy -> assertThat(copy.get().invalid()).contains("late copy", "Tidemark-Seen"));
-
-        others.forEach(request -> request.get().ok());
+        changes.forEach(request -> request.get().ok());
         table.dropAsSeen();
         create().write("n\n1\n");
         asSeenNow().post("/indexes", index.formatted("i")).ok();
-        Stream.concat(settings.stream(), others.stream())
-                .forEach(copy -> assertThat(copy.get().invalid()).contains("late copy", "Tidemark-Seen"));
-        asSeenNow().post("/indexes/i/limit", "{'max_rows_per_second': 7}").ok();
+
+        changes.forEach(copy -> assertThat(copy.get().invalid()).contains("late copy", "Tidemark-Seen"));
     }
 
     @ParameterizedTest
@@ -178,26 +167,55 @@ class RepeatedRequestsTest {
             delimiter = '|',
             quoteCharacter = '"',
             value = {
-                "/indexes/i/limit | {'max_rows_per_second': 2} | {'max_rows_per_second': 3}",
-                "/input | {'missing_columns': 'refuse'} | {'missing_columns': 'null'}"
+                "/clean | {'retain_seconds': 0}",
+                "/clean | {'retain_seconds': 0, 'purge': true}",
+                "/indexes/i/limit | {'max_rows_per_second': 7}",
+                "/input | {'missing_columns': 'null'}",
+                "/input | {'guessed': ['n']}",
+                "/repair | {'give_up': ['file:///a.parquet']}",
+                "/repair | {'rewritten': ['file:///a.parquet']}",
+                "/repair | {'trust': true}"
             })
-    void aBareSettingPassesAfterATrimUntilItHasBeenAnswered(String path, String earlier, String wanted) {
-        table.write("n\n" + "1\n".repeat(1000));
-        table.post("/indexes", "{'name': 'i', 'columns': ['n'], 'max_rows_per_second': 1}")
-                .ok();
-        asSeenNow().post(path, wanted).ok();
-        JsonNode seen = table.get("").ok();
-        String beforeTheChange = seen.get("id").asText() + ":" + seen.get("instant");
-        asSeenNow().post(path, earlier).ok();
-        // This stands for any attempt that is noted and then fails.
-        table.with("Tidemark-First-Seen", beforeTheChange).post(path, wanted).fails(409, "refused");
-        trimTheLog();
+    void whatCanDestroyOrUndoNeedsTheHeaderAndStaysWithItsTable(String path, String body) {
+        table.write("n\n1\n");
+        table.post("/indexes", "{'name': 'i', 'columns': ['n']}").ok();
+        JsonNode before = table.get("").ok();
+        Api first = asSeenNow();
 
-        table.post(path, wanted).ok();
+        assertThat(table.postBare(path, body).invalid())
+                .contains("'Tidemark-Seen: " + before.get("id").asText() + ":");
 
-        asSeenNow().post(path, earlier).ok();
-        trimTheLog();
-        assertThat(table.post(path, wanted).invalid()).contains("late copy");
+        assertThat(table.get("").ok().get("oldest_instant")).isEqualTo(before.get("oldest_instant"));
+        table.dropAsSeen();
+        create();
+        first.post(path, body).fails(404, "not_found");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "/indexes/i/limit | {'max_rows_per_second': 2} | {'max_rows_per_second': 3} | false",
+                "/indexes/i/limit | {'max_rows_per_second': 2} | {'max_rows_per_second': 3} | true",
+                "/input | {'missing_columns': 'null'} | {'missing_columns': 'refuse'} | false",
+                "/input | {'missing_columns': 'null'} | {'missing_columns': 'refuse'} | true"
+            })
+    void aLateFirstCopyOfASettingPutsNothingBack(String path, String earlier, String later, boolean trimmed) {
+        table.write("n\n1\n");
+        table.post("/indexes", "{'name': 'i', 'columns': ['n']}").ok();
+        Api late = asSeenNow();
+        asSeenNow().post(path, later).ok();
+        if (trimmed) {
+            trimTheLog();
+        }
+
+        late.post(path, earlier).fails(503, "unavailable");
+    }
+
+    @Test
+    void aSettingIsNotVoidedByTheFenceThatWakesItsTable() {
+        asSeenNow().post("/input", "{'missing_columns': 'refuse'}").ok();
     }
 
     @Test
@@ -217,15 +235,12 @@ class RepeatedRequestsTest {
     }
 
     @Test
-    void noCopyOfACleanupOrOfARejectedDeletionReachesTheNextTable() {
-        Supplier<Api.Reply> clean = () -> table.post("/clean", "{'retain_seconds': 0}");
+    void noCopyOfARejectedDeletionReachesTheNextTable() {
         Supplier<Api.Reply> delete = () -> table.post("/deletes", "{'request_id': 'd', 'column': 'm', 'equals': 1}");
-        clean.get().ok();
         delete.get().invalid();
         table.dropAsSeen();
         create().post("/columns", "{'name': 'm', 'type': 'int'}").ok();
 
-        assertThat(clean.get().invalid()).contains("late copy");
         assertThat(delete.get().invalid()).contains("late copy");
     }
 
@@ -233,12 +248,8 @@ class RepeatedRequestsTest {
     @CsvSource(
             delimiter = '|',
             quoteCharacter = '"',
-            value = {
-                "/columns | {'name': 'm', 'type': 'int'}",
-                "/durations | {'units': {'n': 'seconds'}}",
-                "/repair | {'trust': true}"
-            })
-    void noCopyOfAColumnAUnitOrAnOwnersWordReachesTheNextTable(String path, String body) {
+            value = {"/columns | {'name': 'm', 'type': 'int'}", "/durations | {'units': {'n': 'seconds'}}"})
+    void noCopyOfAColumnOrAUnitReachesTheNextTable(String path, String body) {
         awaitSequencer();
         table.post(path, body).ok();
         table.post(path, body).ok();

@@ -3,12 +3,12 @@ package io.tidemark.iceberg.write;
 import io.tidemark.engine.cluster.server.BareRequests;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.command.AlterTable;
-import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /**
  * Tells an Iceberg client's drop or creation from a late copy of an earlier one, which has the same bytes. If its name has
@@ -69,17 +69,23 @@ public final class Challenges implements Caller {
         }
     }
 
-    /** A change of properties has no requirement that a later one breaks. The cookie says what its sender has seen. */
+    /**
+     * A change of properties has no requirement that a later one breaks, and stock clients send no {@code Tidemark-Seen}, so the
+     * cookie says what its sender has seen. One with no cookie may be as old as the table.
+     */
     void confirmSettings(BareRequests earlier, AlterTable command) {
-        TableAltered change = command.change();
-        String cookie = Cookies.PREFIX + "alter-" + earlier.table().name();
-        List<?> request = List.of(earlier.table().id(), new TreeMap<>(change.set()), change.removed(), requestTag());
-        if (earlier.mayBeLateCopy(request, 0, command)
-                && cookies.all(cookie).noneMatch(sight -> earlier.undoesNothingSince(sight, 0, command))) {
+        TableState table = earlier.table();
+        String cookie = Cookies.PREFIX + "alter-" + table.name();
+        long seen = cookies.all(cookie)
+                .filter(sight -> sight.matches(Pattern.quote(table.id()) + "\\.0:[0-9]{1,18}"))
+                .mapToLong(sight -> Long.parseLong(sight.substring(sight.indexOf(':') + 1)))
+                .max()
+                .orElse(0);
+        if (command.wouldUndoAnyAfter(seen, earlier.timeline())) {
             throw new Unconfirmed(
-                    "Cannot set these properties yet: an equal request came before, so this may be a late copy of it."
-                            + " Repeat it with the cookie of this reply or with a new Tidemark-Request. Nothing was changed.",
-                    cookie + "=" + earlier.sight(0) + "; Max-Age=10");
+                    "Cannot set these properties yet: this may be a late copy of a request that another has overridden since."
+                            + " Repeat it with the cookie of this reply. Nothing was changed.",
+                    cookie + "=" + table.id() + ".0:" + table.instant() + "; Max-Age=10");
         }
     }
 

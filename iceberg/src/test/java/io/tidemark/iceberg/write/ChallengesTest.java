@@ -141,6 +141,20 @@ class ChallengesTest {
     }
 
     @Test
+    void aFirstCopyThatComesAfterALaterRequestPutsNoPropertyBack() {
+        String update = """
+                {"requirements": [], "updates": [{"action": "set-properties", "updates": {"team": "%s"}}]}""";
+        Client client = new Client(true);
+        client.create();
+        assertThat(client.send("POST", TABLES + "/t", update.formatted("bob"))).isEqualTo(200);
+
+        assertThat(new Client(false).send("POST", TABLES + "/t", update.formatted("ann")))
+                .isEqualTo(429);
+
+        assertThat(server.table("t").header().properties()).containsEntry("team", "bob");
+    }
+
+    @Test
     void aLateCopyOfADropThatFoundNothingTakesNoTable() {
         assertThat(new Client(true).drop()).isEqualTo(404);
         assertThat(new Client(true).create()).isEqualTo(200);

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** Lets a table's owner say what its input means. */
 record InputRoutes(Server server) {
@@ -59,12 +58,7 @@ record InputRoutes(Server server) {
             changes.putAll(InputProperties.expecting(table, areRefused(request.text("missing_columns"))));
         }
         if (!changes.isEmpty()) {
-            target.set(
-                    Stream.of("guessed", "declare", "missing_columns")
-                            .map(request::value)
-                            .toList(),
-                    0,
-                    new AlterTable(new TableAltered(null, changes, List.of())));
+            target.set(new AlterTable(new TableAltered(null, changes, List.of())));
         }
         return Views.of(server).table(server.table(Paths.table(exchange)));
     }

@@ -27,8 +27,12 @@ record LateCopies(Server server, TableState table) {
     }
 
     TidemarkException refusalToAlter() {
-        return refusal(
-                "An equal request came before, and its table, index or setting may have changed since", seen(table));
+        return refusal("An equal request came before, and its table or index may have changed since", seen(table));
+    }
+
+    TidemarkException refusalOfBare(String harm) {
+        return ErrorCode.INVALID.error("Missing header Tidemark-Seen: a late copy of this request could " + harm
+                + ", so " + seen(table) + ". Nothing was changed.");
     }
 
     void checkIndexCreation(String name, Optional<String> tag) {

@@ -8,10 +8,20 @@ import io.tidemark.engine.command.Alteration;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.SequencerRequest;
 import io.tidemark.node.http.Exchange;
+import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.ColumnAdded;
+import io.tidemark.timeline.change.FilesAccepted;
+import io.tidemark.timeline.change.FilesWithdrawn;
+import io.tidemark.timeline.change.IndexDropped;
+import io.tidemark.timeline.change.IndexFailed;
+import io.tidemark.timeline.change.IndexLimited;
+import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -65,35 +75,74 @@ record Target(
     }
 
     <R> R execute(SequencerRequest<R> command) {
-        if (firstSeen != null && command instanceof Alteration repeat) {
-            server.refuseIfOvertaken(table, repeat, firstSeen);
-        }
+        refuseIfOvertaken(command);
         return server.execute(table, seen instanceof Long instant ? command.asOf(() -> instant) : command, caller);
     }
 
-    /** As {@link #execute}, for a change that a later one can override. See {@link BareRequests#mayBeLateCopy}. */
+    /** As {@link #execute}, for a change of an index that may come with no header. See {@link BareRequests#mayBeLateCopy}. */
     long alter(List<?> request, long indexId, Command command) {
         if (seen == null
-                && server.bareRequestsTo(table)
-                        .mayBeLateCopy(List.of(request, caller.requestTag()), indexId, command)) {
+                && server.bareRequestsTo(table).mayBeLateCopy(List.of(request, caller.requestTag()), indexId)) {
             throw new LateCopies(server, table).refusalToAlter();
         }
         return execute(command);
     }
 
-    /** As {@link #alter}, for a setting, which a later request can put back. */
-    void set(List<?> request, long indexId, Command command) {
-        if (seen != null) {
-            execute(command);
-            return;
+    /**
+     * For a request that can destroy or undo something, whose late copy nothing else tells from a new one.
+     *
+     * @param harm completes "A late copy of this request could"
+     * @return the instant that the client has seen
+     */
+    long requireSeen(String harm) {
+        if (seen == null) {
+            throw new LateCopies(server, table).refusalOfBare(harm);
         }
-        BareRequests earlier = server.bareRequestsTo(table);
-        List<?> tagged = List.of(request, caller.requestTag());
-        if (earlier.mayBeLateCopy(tagged, indexId, command) && !earlier.isUnansweredRepeat(tagged, indexId, command)) {
-            throw new LateCopies(server, table).refusalToAlter();
+        return seen;
+    }
+
+    /** For a setting, which a later request can override. */
+    void set(Alteration setting) {
+        long instant = requireSeen("put an earlier setting back");
+        if (mayHaveRecorded(Target::alters, instant)) {
+            execute(setting);
+        } else {
+            // So it is as good as one that has seen this state, and a table's waking or a takeover does not void it.
+            refuseIfOvertaken(setting);
+            server.execute(table, setting, caller);
         }
-        execute(command);
-        earlier.noteObeyed(tagged);
+    }
+
+    void set(List<?> request, long indexId, Alteration setting) {
+        set(setting);
+    }
+
+    /** For the owner's word about files, which holds only for the files as the owner saw them. */
+    void requireNoRepairSinceSeen() {
+        long instant = requireSeen("give up or accept files that have changed since");
+        if (mayHaveRecorded(record -> record instanceof FilesAccepted || record instanceof FilesWithdrawn, instant)) {
+            throw ErrorCode.UNAVAILABLE.error("Table '" + table.name() + "' may have been repaired since instant "
+                    + instant + ". Look at it again, and repeat the request.");
+        }
+    }
+
+    private boolean mayHaveRecorded(Predicate<Change> wanted, long afterInstant) {
+        return server.bareRequestsTo(table).timeline().mayHaveRecorded(wanted, afterInstant);
+    }
+
+    private static boolean alters(Change record) {
+        return record instanceof TableAltered
+                || record instanceof ColumnAdded
+                || record instanceof IndexPlanned
+                || record instanceof IndexLimited
+                || record instanceof IndexFailed
+                || record instanceof IndexDropped;
+    }
+
+    private void refuseIfOvertaken(SequencerRequest<?> command) {
+        if (firstSeen != null && command instanceof Alteration repeat) {
+            server.refuseIfOvertaken(table, repeat, firstSeen);
+        }
     }
 
     /** Pairs with {@link #keepFromNextTable}. */
@@ -108,12 +157,6 @@ record Target(
         if (seen == null) {
             server.bareRequestsTo(table).note(List.of(request, caller.requestTag()));
         }
-    }
-
-    /** For a request that may be repeated in this table, and that would harm the next of its name. */
-    void keepToFirstTable(List<?> request) {
-        refuseIfMeantForEarlierTable(request);
-        keepFromNextTable(request);
     }
 
     static void drop(Server server, Exchange exchange) {

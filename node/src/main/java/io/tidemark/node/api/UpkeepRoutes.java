@@ -55,13 +55,12 @@ record UpkeepRoutes(NodeContext context, Server server) {
         Fields request = exchange.fields("retain_seconds", "purge");
         Clean command = new Clean(request.integer("retain_seconds", 0).orElse(null), request.flag("purge"));
         Target target = Target.of(server, exchange);
+        if (command.retainSeconds() != null) {
+            target.requireSeen("expire later instants");
+        }
         Reserve reserve = new Reserve(context.store(), context.scheduler());
-        Optional<?> retention = request.value("retain_seconds");
-        target.refuseIfMeantForEarlierTable(List.of("clean", retention));
         reserve.drawIfFull();
         target.execute(command);
-        // A full store has room for the note only now.
-        retention.ifPresent(_ -> target.keepFromNextTable(List.of("clean", retention)));
         reserve.fill();
         TableState cleaned = state(exchange);
         return command.purge()
@@ -85,10 +84,8 @@ record UpkeepRoutes(NodeContext context, Server server) {
                 request.optionalTexts("rewritten")
                         .filter(names -> !names.isEmpty())
                         .orElse(null));
-        // The owner's word is about the files of one table.
         if (!command.giveUp().isEmpty() || command.trust() || command.rewritten() != null) {
-            target.keepToFirstTable(
-                    List.of("repair", command.giveUp(), command.trust(), Optional.ofNullable(command.rewritten())));
+            target.requireNoRepairSinceSeen();
         }
         target.execute(command);
         TableState before = target.table();

@@ -13,15 +13,8 @@ final class RecentRecords {
 
     private RecentRecords() {}
 
-    enum Finding {
-        FOUND,
-        ABSENT,
-        /** What is left of that part of the log has no such record. */
-        TRIMMED
-    }
-
-    /** Looks between the instant and this head. */
-    static Finding search(TableLog log, Scheduler scheduler, Head end, long after, Predicate<Change> wanted) {
+    /** Looks between the instant and this head. True too if that part of the log is trimmed. */
+    static boolean mayHave(TableLog log, Scheduler scheduler, Head end, long after, Predicate<Change> wanted) {
         // Each record takes at least one instant.
         long unread = end.state().instant() - after;
         long slot = end.slot();
@@ -35,19 +28,19 @@ final class RecentRecords {
                 Batch batch = bytes.isEmpty() ? null : TableLog.decode(bytes.get(), log.slot(slot));
                 // A deposed sequencer may have filled a trimmed slot.
                 if (batch == null || !batch.token().equals(token)) {
-                    return Finding.TRIMMED;
+                    return true;
                 }
                 if (batch.changes().reversed().stream().limit(unread).anyMatch(wanted)) {
-                    return Finding.FOUND;
+                    return true;
                 }
                 unread -= batch.changes().size();
                 if (unread <= 0) {
-                    return Finding.ABSENT;
+                    return false;
                 }
                 token = batch.previousToken();
                 slot--;
             }
         }
-        return Finding.ABSENT;
+        return false;
     }
 }

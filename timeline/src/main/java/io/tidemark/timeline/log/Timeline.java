@@ -187,12 +187,7 @@ public final class Timeline {
 
     /** Whether such a record lies between the instant and the known head. True too if that part of the log is trimmed. */
     public boolean mayHaveRecorded(Predicate<Change> wanted, long afterInstant) {
-        return RecentRecords.search(log, scheduler, known(), afterInstant, wanted) != RecentRecords.Finding.ABSENT;
-    }
-
-    /** As {@link #mayHaveRecorded}, for the part of the log that is not trimmed. */
-    public boolean stillShows(Predicate<Change> wanted, long afterInstant) {
-        return RecentRecords.search(log, scheduler, known(), afterInstant, wanted) == RecentRecords.Finding.FOUND;
+        return RecentRecords.mayHave(log, scheduler, known(), afterInstant, wanted);
     }
 
     /** An instant that this server had reached before it restarted, and has since found the log to lack. */
