@@ -40,7 +40,7 @@ public final class Read {
         return new Read(json().put("at_time", time.toString()));
     }
 
-    /** For a followed table: it may lack the source's commits of this last while, and then need not wait for the catalog. */
+    /** It may lack the commits of this last while, and then need not wait for the store or a followed table's catalog. */
     public Read maxLag(Duration lag) {
         return new Read(json().put("max_lag_ms", lag.toMillis()));
     }

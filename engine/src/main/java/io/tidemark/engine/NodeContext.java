@@ -13,7 +13,11 @@ import io.tidemark.format.run.RunWriter;
 import io.tidemark.format.run.Scratch;
 import io.tidemark.store.ObjectStore;
 
-/** Everything through which a node touches the world, so that a simulation can replace it. */
+/**
+ * Everything through which a node touches the world, so that a simulation can replace it.
+ *
+ * @param trustsClocks its fresh reads may ask a panel in place of the store, and it may sit on one
+ */
 public record NodeContext(
         Scheduler scheduler,
         ObjectStore store,
@@ -25,7 +29,8 @@ public record NodeContext(
         PieceKeepers pieces,
         Sources sources,
         IndexCopies indexCopies,
-        AgeMemory ages)
+        AgeMemory ages,
+        boolean trustsClocks)
         implements Storage {
     private static final long MOST_KEPT_PIECE_BYTES = 1 << 30;
 
@@ -76,7 +81,8 @@ public record NodeContext(
                 pieces,
                 sources,
                 indexCopies,
-                new AgeMemory(scheduler));
+                new AgeMemory(scheduler),
+                false);
     }
 
     /** For background work. Has sort buffers of its own. */
@@ -92,7 +98,8 @@ public record NodeContext(
                 pieces,
                 sources,
                 indexCopies,
-                ages);
+                ages,
+                trustsClocks);
     }
 
     /** For a worker that serves its pieces to others at this URL. */
@@ -108,18 +115,57 @@ public record NodeContext(
                 new PieceKeepers(scheduler, url),
                 sources,
                 indexCopies,
-                ages);
+                ages,
+                trustsClocks);
     }
 
     public NodeContext following(Sources catalogs) {
         return new NodeContext(
-                scheduler, store, cache, transport, metrics, settings, runWriter, pieces, catalogs, indexCopies, ages);
+                scheduler,
+                store,
+                cache,
+                transport,
+                metrics,
+                settings,
+                runWriter,
+                pieces,
+                catalogs,
+                indexCopies,
+                ages,
+                trustsClocks);
+    }
+
+    public NodeContext trustingClocks(boolean trusts) {
+        return new NodeContext(
+                scheduler,
+                store,
+                cache,
+                transport,
+                metrics,
+                settings,
+                runWriter,
+                pieces,
+                sources,
+                indexCopies,
+                ages,
+                trusts);
     }
 
     /** For a worker that has a disk for its share of record-key indexes. */
     public NodeContext copyingTo(IndexCopies copies) {
         return new NodeContext(
-                scheduler, store, cache, transport, metrics, settings, runWriter, pieces, sources, copies, ages);
+                scheduler,
+                store,
+                cache,
+                transport,
+                metrics,
+                settings,
+                runWriter,
+                pieces,
+                sources,
+                copies,
+                ages,
+                trustsClocks);
     }
 
     /** For a worker that has a disk for the pieces of large backfills. */
@@ -135,12 +181,24 @@ public record NodeContext(
                 pieces,
                 sources,
                 indexCopies,
-                ages);
+                ages,
+                trustsClocks);
     }
 
     /** For one import or commit of files. */
     public NodeContext during(TakeIn takeIn) {
         return new NodeContext(
-                scheduler, takeIn, cache, transport, metrics, settings, runWriter, pieces, sources, indexCopies, ages);
+                scheduler,
+                takeIn,
+                cache,
+                transport,
+                metrics,
+                settings,
+                runWriter,
+                pieces,
+                sources,
+                indexCopies,
+                ages,
+                trustsClocks);
     }
 }

@@ -239,7 +239,8 @@ public final class Node implements AutoCloseable {
 
         stops.push(sources::close);
         NodeContext context = new NodeContext(scheduler, store, cache, transport, metrics.registry(), settings)
-                .following(new DeltaSources(sources, store, imports.forSources(_ -> false), scheduler, cache));
+                .following(new DeltaSources(sources, store, imports.forSources(_ -> false), scheduler, cache))
+                .trustingClocks(options.trustClocks);
 
         routes.addAll(new ProcessRoutes(name, options.role.names(), metrics, counted, cache).routes());
         Supplier<Optional<String>> unfitness = Optional::empty;

@@ -107,6 +107,15 @@ public final class NodeOptions {
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a setting of the background work.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
+    /**
+     * It saves a fresh read on S3 its two round trips to the store. It is off because such a read can be stale once all the panel's
+     * machines were suspended, so turn it on only where they never are. See journal/decisions/a-default-read-rests-on-no-clock.md.
+     */
+    @Option(
+            names = "--trust-clocks",
+            description = "Let fresh reads ask other nodes in place of S3. Only for machines that are never suspended.")
+    boolean trustClocks;
+
     @Option(names = "--store-delay", description = "For benchmarks: add 30 ms (p99 150 ms) to each store request.")
     boolean storeDelay;
 

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -77,6 +78,9 @@ final class UpCommand extends ClusterAction {
     @Option(names = "--jvm-option", paramLabel = "OPTION", description = "A further JVM option for every node.")
     private List<String> jvmOptions = new ArrayList<>();
 
+    @Option(names = "--trust-clocks", description = "Give every node that option of 'tidemark node'.")
+    private boolean trustClocks;
+
     @Option(names = "--json", description = "Print the nodes as JSON.")
     private boolean json;
 
@@ -91,7 +95,12 @@ final class UpCommand extends ClusterAction {
                 .serversWork(workers == 0)
                 .serverJvmOptions(jvmOptions)
                 .workerJvmOptions(jvmOptions)
-                .nodeArguments(nodeArguments);
+                .nodeArguments(
+                        trustClocks
+                                ? Stream.concat(nodeArguments.stream(), Stream.of("--trust-clocks"))
+                                        .distinct()
+                                        .toList()
+                                : nodeArguments);
         store.ifPresent(options::store);
         allowed.forEach(options::allow);
         catalogs.forEach(options::catalog);

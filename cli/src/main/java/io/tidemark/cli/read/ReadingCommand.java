@@ -38,7 +38,7 @@ abstract class ReadingCommand extends TableBoundCommand {
             names = "--max-lag",
             paramLabel = "TIME",
             converter = Durations.class,
-            description = "For a followed table: may lack its source's commits of this last while, such as 2s.")
+            description = "May lack the commits of this last while, such as 2s, and so seldom waits for the store.")
     private @Nullable Duration maxLag;
 
     @Option(

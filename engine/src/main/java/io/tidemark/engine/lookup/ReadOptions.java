@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns null for all of them
  * @param after an earlier answer's {@link Answer#nextPage}
  * @param addresses return each row's file id and position in place of its columns
- * @param maxLag how far a lookup of the latest instant may be behind a followed table's source
+ * @param maxLag how long ago the read's state may have been the latest, of the table and of a followed table's source
  * @param exactTimes a lookup is refused if it would cut the nanoseconds off a time that it fetches
  */
 public record ReadOptions(

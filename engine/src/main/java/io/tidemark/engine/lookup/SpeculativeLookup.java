@@ -1,9 +1,6 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.core.ErrorCode;
-import io.tidemark.core.TidemarkException;
 import io.tidemark.timeline.state.TableState;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +13,6 @@ import org.slf4j.LoggerFactory;
  */
 final class SpeculativeLookup {
     private static final Logger LOG = LoggerFactory.getLogger(SpeculativeLookup.class);
-    private static final Set<ErrorCode> REFUSALS = Set.of(ErrorCode.NOT_READY, ErrorCode.NOT_FOUND, ErrorCode.INVALID);
 
     private record Early(long instant, Answer answer) {}
 
@@ -31,8 +27,8 @@ final class SpeculativeLookup {
 
     /** The answer on a fresh state. {@code worthwhile} tells whether the work on a known one is cheap to lose. */
     Answer answer(ReadOptions options, Predicate<TableState> worthwhile) {
-        if (options.namedInstant() instanceof Long named) {
-            return answerAt(named);
+        if (options.namedInstant() != null || !options.maxLag().isZero()) {
+            return LaggingRead.begin(source, options, lookup);
         }
         TableState fresh = source.fresh(() -> begin(worthwhile));
         if (early != null) {
@@ -42,20 +38,6 @@ final class SpeculativeLookup {
             early.answer().close();
         }
         return lookup.apply(fresh);
-    }
-
-    /** With the store away the state may be old. It has the instant's rows, but may lack an index or a column that is there by now. */
-    private Answer answerAt(long instant) {
-        TableState state = source.including(instant);
-        boolean mayBeOld = source.storeIsAway();
-        try {
-            return lookup.apply(state);
-        } catch (TidemarkException failure) {
-            if (mayBeOld && REFUSALS.contains(failure.code())) {
-                return lookup.apply(source.fresh());
-            }
-            throw failure;
-        }
     }
 
     private void begin(Predicate<TableState> worthwhile) {

@@ -215,11 +215,10 @@ public final class TableReader {
     }
 
     public Answer scan(ReadOptions options) {
-        return LatestRead.begin(options, this::beginScan);
+        return LatestRead.begin(options, asked -> LaggingRead.begin(source, asked, state -> beginScan(state, asked)));
     }
 
-    private Answer beginScan(ReadOptions options) {
-        TableState state = options.namedInstant() instanceof Long instant ? source.including(instant) : source.fresh();
+    private Answer beginScan(TableState state, ReadOptions options) {
         PageToken start = start(state, options, state.id().hashCode(), false);
         List<Column> columns = AskedColumns.columns(state, options);
         timeUnits.checkRead(state, start.instant(), columns.stream());

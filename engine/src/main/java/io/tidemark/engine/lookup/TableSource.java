@@ -23,14 +23,9 @@ public interface TableSource {
         return fresh();
     }
 
-    /** As {@link #fresh}, for a read of that instant, which may go on while the store is away. */
-    default TableState including(long instant) {
+    /** A state that has every commit that was acknowledged that long before this call. */
+    default TableState within(Duration lag) {
         return fresh();
-    }
-
-    /** Whether {@link #including} goes on without the store. */
-    default boolean storeIsAway() {
-        return false;
     }
 
     /** The newest state that is at hand, which may lack commits. */

@@ -67,7 +67,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
                 scannedColumns(exchange),
                 exchange.queryInteger("limit"),
                 exchange.query("after"));
-        scan(exchange, reply, target, options, maxLag(exchange.queryInteger("max_lag_ms")));
+        scan(exchange, reply, target, options.withMaxLag(maxLag(exchange.queryInteger("max_lag_ms"))));
     }
 
     /** Servers and proxies take a few thousand bytes of a URL, which a wide table's columns exceed. */
@@ -75,14 +75,16 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
         Fields request = exchange.fields("at", "at_time", "snapshot_id", "max_lag_ms", "columns", "limit", "after");
         RowReply reply = new RowReply(exchange, scheduler);
         ReadTarget target = new ReadTarget(server, Paths.table(exchange));
-        scan(exchange, reply, target, lookupOptions(target, request), maxLag(request.integer("max_lag_ms", 0)));
+        scan(
+                exchange,
+                reply,
+                target,
+                lookupOptions(target, request).withMaxLag(maxLag(request.integer("max_lag_ms", 0))));
     }
 
-    private void scan(Exchange exchange, RowReply reply, ReadTarget target, ReadOptions options, Duration maxLag)
-            throws IOException {
+    private void scan(Exchange exchange, RowReply reply, ReadTarget target, ReadOptions options) throws IOException {
         ReadMemory.reserveScan(exchange, target.stateFor(options), reply.format(), options);
-        try (Answer answer =
-                target.readValues(options, maxLag, options.columns(), null, TableReader::scan, Answer::instant)) {
+        try (Answer answer = target.readValues(options, options.columns(), null, TableReader::scan, Answer::instant)) {
             nameSnapshot(exchange, target.snapshotRead());
             reply.send(answer, false, false);
         }
@@ -140,7 +142,6 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
             ReadMemory.reserveCount(exchange);
             Count count = target.readValues(
                     options,
-                    maxLag,
                     List.of(),
                     index,
                     (reader, asked) -> reader.count(index, condition, asked),
@@ -156,7 +157,6 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
         }
         Supplier<Answer> lookup = () -> target.readValues(
                 options,
-                maxLag,
                 options.columns(),
                 index,
                 (reader, asked) -> reader.lookup(index, condition, asked),

@@ -52,10 +52,8 @@ final class ReadTarget {
 
     /** The table as a read with these options would find it. */
     TableState stateFor(ReadOptions options) {
-        return options.namedInstant() instanceof Long instant
-                ? CurrentTable.call(
-                        server, name, () -> server.reader(name).source().including(instant))
-                : server.table(name);
+        return CurrentTable.call(
+                server, name, () -> server.reader(name).source().within(options.maxLag()));
     }
 
     /** @param maxLag how far a followed table may be behind its source, or null for a read of an earlier instant */
@@ -80,7 +78,6 @@ final class ReadTarget {
      */
     <T> T readValues(
             ReadOptions options,
-            Duration maxLag,
             @Nullable List<String> columns,
             @Nullable String index,
             BiFunction<TableReader, ReadOptions, T> question,
@@ -88,8 +85,7 @@ final class ReadTarget {
         boolean latest = options.at() == null && options.after() == null;
         for (int attempt = 1; attempt <= ATTEMPTS; attempt++) {
             ReadOptions asked = attempt == 1 ? options : options.withMaxLag(Duration.ZERO);
-            Duration lag = attempt == 1 ? maxLag : Duration.ZERO;
-            T answer = read(latest ? lag : null, reader -> {
+            T answer = read(latest ? asked.maxLag() : null, reader -> {
                 schemaBefore = reader.source().known().schema();
                 return question.apply(reader, asked);
             });

@@ -33,7 +33,6 @@ import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.SourceName;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -119,7 +118,7 @@ class ChangingColumnsTest {
     }
 
     private static String read(ReadTarget target, ReadOptions options) {
-        return zipIn(target.readValues(options, Duration.ZERO, null, null, TableReader::scan, Answer::instant));
+        return zipIn(target.readValues(options, null, null, TableReader::scan, Answer::instant));
     }
 
     private static String zipIn(Answer answer) {

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ public final class Cluster {
     private final List<Machine> workers = new ArrayList<>();
     private double shareWithNoCache = 0.3;
     private boolean oneMachine;
+    private Predicate<String> trustsClocks = _ -> false;
     private @Nullable FurtherStores stores;
 
     public Cluster(World world, Schema schema, Retention retention, Settings settings) {
@@ -85,6 +87,11 @@ public final class Cluster {
     /** Before the run. Otherwise each node has its own. */
     public void putOnOneMachine() {
         oneMachine = true;
+    }
+
+    /** Gives {@code --trust-clocks} to the machines of these names, from their next start on. */
+    public void trustClocksOn(Predicate<String> machines) {
+        trustsClocks = machines;
     }
 
     /** Before the run. */
@@ -193,7 +200,8 @@ public final class Cluster {
         ReadCache cache = new ReadCache(process, world.dice().chance(shareWithNoCache) ? 0 : Long.MAX_VALUE);
         Transport transport = new SimulatedTransport(process, oddity, network, this::machine, proofs);
         return new NodeContext(process, store, cache, transport, new CompositeMeterRegistry(), settings)
-                .following(new ModelSources(source, process, world.dice()));
+                .following(new ModelSources(source, process, world.dice()))
+                .trustingClocks(trustsClocks.test(process.name()));
     }
 
     <T> T send(

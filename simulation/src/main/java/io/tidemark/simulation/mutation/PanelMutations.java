@@ -2,9 +2,31 @@ package io.tidemark.simulation.mutation;
 
 import java.util.List;
 
-/** The rules by which reads are fresh with no request to the store. */
+/** The rules by which reads are fresh: by default with no clock, and under {@code --trust-clocks} with no request to the store. */
 final class PanelMutations {
     static final List<Mutation> ALL = List.of(
+            new Mutation(
+                            "clocks-distrusted",
+                            "A default read asks the store",
+                            "Have every node trust its clocks",
+                            new Edit("PanelService", "node.trustsClocks() && !storeIsNear", "!storeIsNear"),
+                            new Edit("Panelist", "trustsClocks = node.trustsClocks()", "trustsClocks = true"))
+                    .shownBy("DefaultReadsTest#serversWhoseMachinesWereAllSuspended*"),
+            new Mutation(
+                            "panel-honoured",
+                            "A server that asks no panel still tells one that others ask",
+                            "Tell it only under the option",
+                            new Edit(
+                                    "LogEnd",
+                                    "() -> service.announcer.announce(tableId, slot);",
+                                    "() -> { if (service.asksPanel) { service.announcer.announce(tableId, slot); } };"))
+                    .shownBy("PanelTest#aServerThatTrustsNoClock*"),
+            new Mutation(
+                            "lag-bounded",
+                            "A read that allows a lag asks once its last answer is that old",
+                            "Ask only once",
+                            new Edit("LogEnd", "age.compareTo(lag) >= 0", "confirmed == null"))
+                    .shownBy("DefaultReadsTest#aReadThatAllowsALag*"),
             new Mutation(
                     "fence-announced",
                     "A new sequencer tells a panelist before it acknowledges anything",

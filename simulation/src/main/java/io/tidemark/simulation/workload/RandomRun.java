@@ -51,6 +51,7 @@ public final class RandomRun {
         world.note(() -> (followed ? "FOLLOWED" : shape) + " " + retention + " " + settings);
         this.cluster = new Cluster(world, followed ? Shape.FOLLOWED : shape.schema(), retention, settings);
         this.rows = new RowMaker(dice);
+        chooseWhoTrustsClocks();
         if (dice.chance(SHARE_WITH_SEVERAL_STORES)) {
             cluster.addStores(dice.between(1, 2), dice.among(0, 0, 2));
         } else if (dice.chance(SHARE_WITH_LOCKED_NAMES)) {
@@ -60,6 +61,13 @@ public final class RandomRun {
 
     public void run() {
         cluster.run(dice.among(1, 2, 2, 3, 3), dice.between(1, 3), dice.between(1, 3), this::direct);
+    }
+
+    /** In a mixed cluster a machine chooses at each start, as in a rolling change of the option. */
+    private void chooseWhoTrustsClocks() {
+        double share = dice.among(0.0, 0.0, 0.7, 1.0, 1.0);
+        world.note(() -> "The share of nodes that trust clocks is " + share);
+        cluster.trustClocksOn(_ -> dice.chance(share));
     }
 
     /** A few rows then make several pieces, segments, tiers, rounds and checkpoints. */

@@ -258,7 +258,7 @@ final class SourceReads {
                 maxLag.isZero() ? maxLag : maxLag.plus(cluster.faults().uncountedTime()));
         Reply reply = client.ask("latest", (server, _) -> {
             server.source(Cluster.TABLE).catchUpWithin(maxLag);
-            return scan(server, ReadOptions.LATEST);
+            return scan(server, ReadOptions.LATEST.withMaxLag(maxLag));
         });
         check(reply, source.history().subList(oldest, source.history().size()));
     }

@@ -16,6 +16,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.model.Reply;
@@ -81,7 +82,7 @@ class IdleTablesTest {
     private boolean storeIsAway;
 
     @Test
-    void aRestingTablesKnownInstantIsReadWhileTheStoreIsAway() {
+    void aRestingTableIsReadWithALagWhileTheStoreIsAway() {
         settings = Settings.DEFAULT.with(Map.of("open_tables", "8"));
         tell(() -> {
             follow(12);
@@ -91,14 +92,10 @@ class IdleTablesTest {
                     .findFirst()
                     .orElseThrow();
             user.await(process("a").launch(() -> {
+                TableSource resting = server("a").reader(table.name()).source();
                 for (int read = 0; read < 80; read++) {
                     storeIsAway = read >= 60;
-                    assertThat(server("a")
-                                    .reader(table.name())
-                                    .source()
-                                    .including(table.instant())
-                                    .id())
-                            .isEqualTo(table.id());
+                    assertThat(resting.within(Duration.ofMinutes(1)).id()).isEqualTo(table.id());
                     process("a").sleep(Duration.ofMillis(250));
                 }
             }));
@@ -257,7 +254,7 @@ class IdleTablesTest {
         long startNanos = user.nanoTime();
         while (!condition.getAsBoolean()) {
             assertThat(user.since(startNanos)).isLessThan(CYCLE.multipliedBy(3));
-            user.sleep(Duration.ofMillis(5));
+            user.sleep(Duration.ofMillis(1));
         }
     }
 

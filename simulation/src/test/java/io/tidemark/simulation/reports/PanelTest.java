@@ -10,10 +10,8 @@ import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.DropTable;
-import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
-import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
@@ -30,7 +28,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -39,7 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reads learn the log's end from other nodes. */
+/** Under {@code --trust-clocks}, reads learn the log's end from other nodes. */
 class PanelTest {
     private static final Duration FAULT = Duration.ofSeconds(15);
     private static final Duration FOR_GOOD = Duration.ofHours(1);
@@ -219,6 +216,39 @@ class PanelTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
+    void aServerThatTrustsNoClockHonoursThePanelOfOthers(boolean reachesIt) {
+        tell(1, story -> {
+            Machine old = story.cluster.sequencer();
+            List<Machine> unreachable = reachesIt ? List.of(old) : story.cluster.machines();
+            story.cluster.trustClocksOn(_ -> false);
+            Machine newcomer = story.cluster.addServer();
+            unreachable.forEach(node -> cut(story, node.name(), newcomer.name()));
+            writeThrough(story, newcomer);
+            assertThat(tagsOn(story, old, ReadOptions.LATEST)).containsExactly("new");
+        });
+    }
+
+    @Test
+    void aPanelThatNobodyKeepsIsAwaitedOnlyOnce() {
+        tell(1, story -> {
+            story.cluster.trustClocksOn(_ -> false);
+            List<Call> toPanel = new ArrayList<>();
+            for (int restart = 0; restart < 3; restart++) {
+                toPanel.clear();
+                story.cluster.machines().forEach(Machine::crash);
+                story.cluster.machines().forEach(Machine::restart);
+                if (restart == 1) {
+                    story.hold(call -> isToASeatedWorker(call) && !toPanel.add(call));
+                }
+                story.write(row(1, "new"));
+                story.client.process().sleep(FAULT);
+            }
+            assertThat(toPanel).isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
     void aNewcomerEndsAPanelWhoseRecordIsUnreadableBeforeItCommits(boolean lost) {
         tell(1, story -> {
             Machine old = story.cluster.sequencer();
@@ -350,13 +380,13 @@ class PanelTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void onlyReadsOfAKnownInstantGoOnWhileTheStoreIsAway(int servers) {
+    void noReadIsVouchedForWhileTheStoreIsAway(int servers) {
         tell(servers, story -> {
             ReadOptions known = ReadOptions.LATEST.withAt(story.client.table().instant());
             story.cluster.machines().forEach(node -> cut(story, node.name(), Call.STORE));
             story.client.process().sleep(FAULT);
             for (Machine server : story.cluster.servers()) {
-                assertThat(tagsOn(story, server, known)).containsExactly("old");
+                assertThat(Client.succeeds(() -> tagsOn(story, server, known))).isFalse();
                 assertThat(Client.succeeds(() -> tagsOn(story, server, ReadOptions.LATEST)))
                         .isFalse();
             }
@@ -385,44 +415,6 @@ class PanelTest {
     }
 
     @Test
-    void aChangeThatWaitsForTheStoreEndsNoReadsOfAKnownInstant() {
-        tell(3, story -> {
-            ReadOptions known = ReadOptions.LATEST.withAt(story.client.table().instant());
-            Machine sequencer = story.cluster.sequencer();
-            story.cluster.machines().forEach(node -> cut(story, node.name(), Call.STORE));
-            CompletableFuture<Boolean> change = story.meanwhile(
-                    other -> Client.succeeds(() -> other.through(sequencer).execute(new ReadPin.Take())));
-            story.client.process().sleep(Duration.ofSeconds(7));
-            for (Machine server : story.cluster.servers()) {
-                assertThat(tagsOn(story, server, known)).containsExactly("old");
-            }
-            story.cluster.faults().heal();
-            story.outcomeOf(change);
-        });
-    }
-
-    @Test
-    void aPastOutageIsForgotten() {
-        tell(1, story -> {
-            long instant = story.client.table().instant();
-            BooleanSupplier doesWithoutTheStore = () -> story.client.ask("state", (server, _) -> {
-                TableSource table = server.reader(Cluster.TABLE).source();
-                table.including(instant);
-                return table.storeIsAway();
-            });
-            Duration outage = Duration.ofSeconds(4);
-            story.cluster.faults().refuse(_ -> true, _ -> ErrorCode.UNAVAILABLE.error("Away"), outage);
-            story.client.process().sleep(outage.dividedBy(2));
-            assertThat(doesWithoutTheStore.getAsBoolean()).isTrue();
-
-            // The leases lapse while nobody reads.
-            story.client.process().sleep(Duration.ofMinutes(1));
-
-            assertThat(doesWithoutTheStore.getAsBoolean()).isFalse();
-        });
-    }
-
-    @Test
     void aServerWithNoStoreDoesNotSayThatAnIndexIsStillBuilding() {
         tell(2, story -> {
             story.cluster.machines().stream()
@@ -444,9 +436,10 @@ class PanelTest {
     }
 
     /** Each server has looked the row up under the final panel. */
-    private static void tell(int servers, Consumer<Cluster> setUp, Consumer<Story> script) {
+    static void tell(int servers, Consumer<Cluster> setUp, Consumer<Story> script) {
         for (int seed = 1; seed <= 3; seed++) {
             Cluster cluster = Story.ofQuickNodes(seed, Story.TAGGED);
+            cluster.trustClocksOn(_ -> true);
             setUp.accept(cluster);
             Story.tell(cluster, servers, story -> {
                 story.write(row(1, "old"));
@@ -462,6 +455,11 @@ class PanelTest {
         }
     }
 
+    /** Workers get no other message from a server. */
+    static boolean isToASeatedWorker(Call call) {
+        return call.to().startsWith("worker") && call.subject().equals("message");
+    }
+
     private static void restartWorkers(Story story) {
         story.cluster.machines().stream()
                 .filter(node -> node.name().startsWith("worker"))
@@ -471,33 +469,33 @@ class PanelTest {
                 });
     }
 
-    private static void writeThrough(Story story, Machine server) {
+    static void writeThrough(Story story, Machine server) {
         story.await("a takeover", () -> story.state().leader().lastTakeover() != null);
         story.client.through(server);
         story.write(row(1, "new"));
     }
 
-    private static List<Object> tagsOn(Story story, Machine server, ReadOptions options) {
+    static List<Object> tagsOn(Story story, Machine server, ReadOptions options) {
         story.client.through(server);
         return story.read("id", Condition.equalTo(1), options).rows().stream()
                 .map(List::getLast)
                 .toList();
     }
 
-    private static Machine followerIn(Story story) {
+    static Machine followerIn(Story story) {
         return story.cluster.servers().stream()
                 .filter(server -> !server.equals(story.cluster.sequencer()))
                 .findFirst()
                 .orElseThrow();
     }
 
-    private static void cut(Story story, String one, String other) {
+    static void cut(Story story, String one, String other) {
         story.cluster.faults().cut(one, other, FOR_GOOD);
         story.cluster.faults().cut(other, one, FOR_GOOD);
     }
 
     /** As they are sent, since the spare copy of a commit's read may arrive after its reply. */
-    private static void watchStore(Story story, Predicate<Call> counted, List<Call> into) {
+    static void watchStore(Story story, Predicate<Call> counted, List<Call> into) {
         story.hold(call -> call.to().equals(Call.STORE) && counted.test(call) && !into.add(call));
     }
 }

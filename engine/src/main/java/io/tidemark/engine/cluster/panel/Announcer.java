@@ -1,6 +1,7 @@
 package io.tidemark.engine.cluster.panel;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.rpc.Message;
 import java.time.Duration;
 import java.util.Collections;
@@ -23,11 +24,21 @@ final class Announcer {
     private final PanelCalls calls;
     private final Scheduler scheduler;
     private final Supplier<List<String>> servers;
+    private final boolean keepsPanel;
     private long awaitedGeneration;
     private CompletableFuture<Boolean> forerunnerEnded = new CompletableFuture<>();
 
-    /** @param servers those that may have a seat in a panel of which this process has never heard */
-    Announcer(PanelRecords records, PanelCalls calls, Scheduler scheduler, Supplier<List<String>> servers) {
+    /**
+     * @param servers those that may have a seat in a panel of which this process has never heard
+     * @param keepsPanel this server asks a panel, and has a {@link Seating} that replaces one
+     */
+    Announcer(
+            PanelRecords records,
+            PanelCalls calls,
+            Scheduler scheduler,
+            Supplier<List<String>> servers,
+            boolean keepsPanel) {
+        this.keepsPanel = keepsPanel;
         this.servers = servers;
         this.records = records;
         this.calls = calls;
@@ -41,12 +52,25 @@ final class Announcer {
             panel = dissolve(panel);
         }
         awaitForerunner(panel);
+        if (!keepsPanel && panel.unsealed() != null) {
+            Panel none = panel.next(List.of());
+            scheduler.start(() -> recordEnd(none));
+        }
+    }
+
+    /** Where no server keeps a panel, every later process would else wait for the leases of the last. */
+    private void recordEnd(Panel none) {
+        try {
+            records.propose(none);
+        } catch (TidemarkException e) {
+            LOG.debug("The next announcement records the panel's end: {}", e.getMessage());
+        }
     }
 
     /** A panel whose record was lost just before this process looked has its leases still. One of its seats is a server's. */
     void outlastLostPanel(Message.Announce news) {
         Duration longest = SeatLease.LENGTH.plus(SeatLease.LENGTH.dividedBy(STEPS_PER_LEASE));
-        if (records.watchedFor().compareTo(longest) >= 0) {
+        if (!keepsPanel || records.watchedFor().compareTo(longest) >= 0) {
             return;
         }
         List<String> urls = servers.get();

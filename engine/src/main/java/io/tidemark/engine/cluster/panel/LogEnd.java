@@ -1,12 +1,9 @@
 package io.tidemark.engine.cluster.panel;
 
-import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Moment;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
-import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.rpc.Message;
-import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
@@ -25,36 +22,26 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the end of one table's log for reads: from the panel and the sequencer if they all answer, or else in the store. */
+/** Finds the end of one table's log for reads, in the store. A server that trusts clocks first asks the panel and the sequencer. */
 public final class LogEnd {
     private static final Duration BETWEEN_ASKINGS = Duration.ofMillis(3);
     private static final Duration GATHERING_PER_READ = Duration.ofNanos(200_000);
     private static final int MOST_GATHERED = 5;
-    /** A read of a known instant waits no longer for a store that may be away. */
-    private static final Duration STORE_PATIENCE = Duration.ofSeconds(1);
-
-    /** What other nodes could say of the known head. */
-    private enum Word {
-        NONE,
-        /** It is the latest that they know of, but they have not lately seen the store. */
-        UNLEASED,
-        LATEST
-    }
 
     private final PanelService service;
     private final Scheduler scheduler;
     private final String tableId;
     private final Timeline timeline;
     private final BooleanSupplier sequencerIsSilent;
-    private final SharedRuns<Word> rollCalls;
-    private final SharedRuns<Head> storeReadings;
+    private final SharedRuns<Boolean> rollCalls;
+    private final SharedRuns<Head> renewals;
     /** A panel has heard nothing from before its time, so the store is read once after it has begun. */
     private final AtomicLong readSinceGeneration = new AtomicLong();
 
     private final AtomicInteger joined = new AtomicInteger();
     private volatile int lastShared;
-    /** When a read last did without the store, unless that has answered since. */
-    private volatile @Nullable Moment missedStore;
+    /** When a recent search for the end began, which succeeded. */
+    private volatile @Nullable Moment confirmed;
 
     public LogEnd(
             PanelService service,
@@ -68,7 +55,7 @@ public final class LogEnd {
         this.tableId = tableId;
         this.timeline = new Timeline(log, scheduler, lookout, new ToPanel());
         this.rollCalls = new SharedRuns<>(scheduler, this::gather, this::callRoll);
-        this.storeReadings = new SharedRuns<>(scheduler, () -> inStore(timeline::fresh));
+        this.renewals = new SharedRuns<>(scheduler, this::latest);
     }
 
     public Timeline timeline() {
@@ -77,50 +64,25 @@ public final class LogEnd {
 
     /** A head with all that any server had acknowledged or shown when this call began. */
     public Head latest() {
-        return isVouchedFor() ? timeline.known() : inStore(timeline::fresh);
+        return confirm(timeline::fresh);
     }
 
     /** As {@link #latest}. If the store is slow to answer, the calling thread runs {@code meanwhile} as it waits. */
     public Head latest(Runnable meanwhile) {
-        return isVouchedFor() ? timeline.known() : inStore(() -> timeline.fresh(meanwhile));
+        return confirm(() -> timeline.fresh(meanwhile));
     }
 
-    /**
-     * As {@link #latest}, since the table may have been dropped or the instant expired. But while the store is away, it is
-     * enough that no node which could know of that does. No later table of the name has that instant.
-     */
-    public Head including(long instant) {
-        Word word = ask();
-        Head known = timeline.known();
-        if (word == Word.LATEST) {
-            return known;
+    /** A head with all that had been acknowledged that long before this call, by this server's clocks. Steady reads never wait. */
+    public Head within(Duration lag) {
+        Duration age = confirmed instanceof Moment last ? last.age(scheduler) : lag;
+        if (age.compareTo(lag) >= 0) {
+            return latest();
         }
-        // A sequencer that waits for the store vouches for nothing in its pings, but answers the roll.
-        boolean unasked = word == Word.NONE && !service.storeIsNear && sequencerIsSilent.getAsBoolean();
-        if (instant > known.state().instant()
-                || known.state().header().level() < TableCreated.SUCCESSION_LEVEL
-                || (word == Word.NONE && !unasked && !isAlone(known))) {
-            return inStore(timeline::fresh);
+        if (age.multipliedBy(2).compareTo(lag) > 0) {
+            // If it fails, a later read waits for one of its own, and gets the error.
+            var unused = renewals.next();
         }
-        boolean justMissed =
-                missedStore instanceof Moment last && last.age(scheduler).compareTo(STORE_PATIENCE) < 0;
-        CompletableFuture<Head> reading = storeReadings.next();
-        if (scheduler.awaitDone(reading, justMissed ? Duration.ZERO : STORE_PATIENCE)
-                && !(reading.isCompletedExceptionally()
-                        && reading.exceptionNow() instanceof TidemarkException failure
-                        && failure.code() == ErrorCode.UNAVAILABLE)) {
-            return scheduler.await(reading);
-        }
-        // A panel that has just thawed has seen the store by now, unless that is really away.
-        if ((unasked || (!justMissed && word != Word.NONE)) && joinRollCall() == Word.NONE) {
-            return scheduler.await(reading);
-        }
-        missedStore = !reading.isDone() || reading.isCompletedExceptionally() ? Moment.now(scheduler) : null;
         return timeline.known();
-    }
-
-    public boolean storeIsAway() {
-        return missedStore != null;
     }
 
     /** Catches up with an instant that the sequencer has published. */
@@ -132,49 +94,34 @@ public final class LogEnd {
         timeline.reach(instant);
     }
 
-    private boolean isAlone(Head known) {
-        Leader leader = known.state().leader();
-        return service.isOnlyServer()
-                && service.records.known().seats().isEmpty()
-                && (leader.asleep()
-                        || leader.url().equals(service.calls.ownSeat().url()));
+    private Head confirm(Supplier<Head> reading) {
+        Moment start = Moment.now(scheduler);
+        Head end = service.asksPanel && isVouchedFor() ? timeline.known() : inStore(reading);
+        confirmed = start;
+        return end;
     }
 
     private Head inStore(Supplier<Head> reading) {
         long generation = service.records.known().generation();
         Head end = reading.get();
         readSinceGeneration.accumulateAndGet(generation, Math::max);
-        missedStore = null;
         return end;
     }
 
     private boolean isVouchedFor() {
-        if (service.storeIsNear || service.records.known().spansMachines()) {
-            return ask() == Word.LATEST;
-        }
-        service.reviewSoon();
-        return false;
-    }
-
-    private Word ask() {
-        if (service.storeIsNear) {
-            return Word.NONE;
-        }
-        Word word = mayAsk(service.records.known()) && !sequencerIsSilent.getAsBoolean() ? joinRollCall() : Word.NONE;
-        if (word == Word.NONE) {
+        Panel panel = service.records.known();
+        boolean vouched = panel.spansMachines() && mayAsk(panel) && !sequencerIsSilent.getAsBoolean() && joinRollCall();
+        if (!vouched) {
             service.reviewSoon();
         }
-        return word;
+        return vouched;
     }
 
-    /** A server of an older release tells no panel of its fence, but it cannot take over a table of this level. */
     private boolean mayAsk(Panel panel) {
-        return !panel.seats().isEmpty()
-                && readSinceGeneration.get() == panel.generation()
-                && timeline.known().state().header().level() >= Panel.FEATURE_LEVEL;
+        return !panel.seats().isEmpty() && readSinceGeneration.get() == panel.generation();
     }
 
-    private Word joinRollCall() {
+    private boolean joinRollCall() {
         joined.incrementAndGet();
         return scheduler.await(rollCalls.next());
     }
@@ -187,22 +134,23 @@ public final class LogEnd {
         lastShared = joined.getAndSet(0);
     }
 
-    private Word callRoll() {
+    /** Whether the known head is now the latest. */
+    private boolean callRoll() {
         long startNanos = scheduler.nanoTime();
         while (true) {
             Panel panel = service.records.known();
             if (!mayAsk(panel)) {
-                return Word.NONE;
+                return false;
             }
             Head from = timeline.known();
             Leader leader = from.state().leader();
             if (!(hear(panel, from, startNanos) instanceof Map<String, PanelCalls.Heard> heard)) {
-                return Word.NONE;
+                return false;
             }
             long published = from.slot();
             if (heard.get(leader.url()) instanceof PanelCalls.Heard sequencer) {
                 if (sequencer.end().epoch() != leader.epoch()) {
-                    return Word.NONE;
+                    return false;
                 }
                 published = sequencer.end().published();
                 timeline.extend(from, sequencer.end().batches());
@@ -213,20 +161,20 @@ public final class LogEnd {
                     .orElse(0);
             Head reached = timeline.known();
             if (reached.slot() < published || reached.state().leader().epoch() != leader.epoch()) {
-                return Word.NONE;
+                return false;
             }
             if (reached.slot() >= announced) {
                 long leased = heard.values().stream()
                         .filter(one -> one.roll().leased())
                         .count();
-                return leased == panel.seats().size() && panel.spansMachines() ? Word.LATEST : Word.UNLEASED;
+                return leased == panel.seats().size() && panel.spansMachines();
             }
             // The sequencer is about to publish it. A reader of the store might find the next one so, and send others
             // there.
             if (announced > published + 1
                     || leader.url().isEmpty()
                     || scheduler.since(startNanos).compareTo(PanelCalls.PATIENCE) >= 0) {
-                return Word.NONE;
+                return false;
             }
             scheduler.sleep(BETWEEN_ASKINGS);
         }
@@ -264,7 +212,7 @@ public final class LogEnd {
         @Override
         public Runnable announce(long slot) {
             Runnable tell = () -> service.announcer.announce(tableId, slot);
-            // The same store may be distant for other servers, which then have a panel.
+            // Other servers may have a panel, though this one asks none.
             if (service.storeIsNear) {
                 return tell;
             }
@@ -279,7 +227,7 @@ public final class LogEnd {
 
         @Override
         public void published(Head head, byte[] batch) {
-            if (!service.storeIsNear) {
+            if (service.asksPanel) {
                 service.panelist.ownSlots().add(tableId, head, batch);
             }
         }

@@ -6,11 +6,12 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 
-/** One server's part in the panel, which all its tables share. */
+/**
+ * One server's part in the panel, which all its tables share. By default it asks none and seats none. It still tells any panel that
+ * the store records of its news, since other servers may rely on that.
+ */
 public final class PanelService implements AutoCloseable {
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(10);
     private static final Duration LONGEST_LEAVING = Duration.ofSeconds(1);
@@ -22,30 +23,30 @@ public final class PanelService implements AutoCloseable {
     /** Such a store answers sooner than another node would, so it has no panel. */
     final boolean storeIsNear;
 
+    final boolean asksPanel;
+
     final Panelist panelist;
-    private final ServerDirectory directory;
     private final Seating seating;
     private final Lifetime lifetime;
-    private final Neighbours neighbours;
     private final AtomicBoolean reviewing = new AtomicBoolean();
     private volatile boolean started;
-    private volatile boolean metAServer;
 
     public PanelService(NodeContext node, String url, Neighbours neighbours) {
-        this.neighbours = neighbours;
         scheduler = node.scheduler();
         storeIsNear = node.store().distance().near();
+        asksPanel = node.trustsClocks() && !storeIsNear;
         lifetime = new Lifetime(scheduler);
-        directory = new ServerDirectory(node.store());
         panelist = new Panelist(node);
         records = new PanelRecords(node.store(), scheduler);
         calls = new PanelCalls(node, url, panelist);
-        announcer = new Announcer(records, calls, scheduler, storeIsNear ? List::of : directory::urls);
+        announcer = new Announcer(records, calls, scheduler, new ServerDirectory(node.store())::urls, asksPanel);
         seating = new Seating(records, calls, announcer, scheduler, neighbours);
     }
 
     public void start() {
-        meet(directory.urls().stream());
+        if (!asksPanel) {
+            return;
+        }
         long startNanos = scheduler.nanoTime();
         started = true;
         // Nodes that start together find each other within seconds.
@@ -59,7 +60,7 @@ public final class PanelService implements AutoCloseable {
     void reviewSoon() {
         if (started && lifetime.alive() && !reviewing.get() && !reviewing.getAndSet(true)) {
             scheduler.after(Duration.ZERO, () -> {
-                lifetime.attempt("Reviewing the panel", this::review);
+                lifetime.attempt("Reviewing the panel", seating::review);
                 scheduler.after(Seating.INTERVAL.dividedBy(2), () -> reviewing.set(false));
             });
         }
@@ -72,28 +73,8 @@ public final class PanelService implements AutoCloseable {
         }
     }
 
-    private void review() {
-        meet(neighbours.servers().get().stream());
-        if (!storeIsNear) {
-            seating.review();
-        }
-        meet(records.known().seats().stream().filter(Panel.Seat::server).map(Panel.Seat::url));
-    }
-
     public Message.Roll answer(Message.ToPanelist message) {
-        metAServer = true;
         return panelist.answer(message);
-    }
-
-    /** Whether it has never known of another. */
-    boolean isOnlyServer() {
-        return !metAServer;
-    }
-
-    private void meet(Stream<String> servers) {
-        if (!servers.allMatch(calls.ownSeat().url()::equals)) {
-            metAServer = true;
-        }
     }
 
     @Override

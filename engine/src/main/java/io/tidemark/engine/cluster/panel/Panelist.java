@@ -3,7 +3,7 @@ package io.tidemark.engine.cluster.panel;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Lifetime;
-import io.tidemark.engine.Storage;
+import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.timeline.log.Smile;
@@ -11,19 +11,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A node's answers to the panel's messages. It notes what it is told whether or not it knows that it has a seat. */
+/** A node's answers to the panel's messages. It notes what it is told whether or not it knows that it has a seat. One that
+ * trusts no clock answers no roll call, so nobody seats it. */
 public final class Panelist implements AutoCloseable {
     private static final int MOST_TABLES = 100_000;
 
     private final Scheduler scheduler;
     private final Lifetime lifetime;
+    private final boolean trustsClocks;
     private final SeatLease lease;
     private final OwnSlots ownSlots = new OwnSlots();
     private final Map<String, Long> announced = new HashMap<>();
     private String life;
     private long sealedThrough;
 
-    public Panelist(Storage node) {
+    public Panelist(NodeContext node) {
+        trustsClocks = node.trustsClocks();
         scheduler = node.scheduler();
         lifetime = new Lifetime(scheduler);
         lease = new SeatLease(new PanelRecords(node.store(), scheduler), scheduler, lifetime, this::seal);
@@ -45,6 +48,9 @@ public final class Panelist implements AutoCloseable {
             case Message.Announce news -> note(news);
             case Message.Seal seal -> seal(seal.generation());
             case Message.RollCall call -> {
+                if (!trustsClocks) {
+                    throw ErrorCode.UNAVAILABLE.error("This node runs without --trust-clocks");
+                }
                 return new Message.Roll(
                         life,
                         call.generation() <= sealedThrough,

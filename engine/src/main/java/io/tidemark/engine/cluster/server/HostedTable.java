@@ -204,13 +204,10 @@ final class HostedTable implements TableSource {
     }
 
     @Override
-    public TableState including(long instant) {
-        return unlessDropped(end.including(instant).state());
-    }
-
-    @Override
-    public boolean storeIsAway() {
-        return end.storeIsAway();
+    public TableState within(Duration lag) {
+        TableState recent = unlessDropped(end.within(lag).state());
+        // Or else the lags behind the source and behind the log would add up.
+        return recent.instant() < source.reachedInstant() ? fresh() : recent;
     }
 
     private static TableState unlessDropped(TableState state) {

@@ -114,6 +114,11 @@ public final class SourceView {
         scheduler.await(run);
     }
 
+    /** By the last catching up here, or 0. */
+    long reachedInstant() {
+        return reachedAt.lastEntry() instanceof Map.Entry<Long, Moment> last ? last.getKey() : 0;
+    }
+
     long oldestInstantWithin(Duration lag) {
         return reachedAt.entrySet().stream()
                 .filter(reached -> reached.getValue().age(scheduler).compareTo(lag) < 0)
@@ -381,11 +386,10 @@ public final class SourceView {
         TableState known = table.known();
         // A later state may be the first that has logged deletes.
         boolean mayBeOutdated = known.instant() < reached && Following.hasUnprovenFirstDeletes(known);
-        long instant =
-                inheritedDeletes.awaitLatest(mayBeOutdated ? table.including(reached) : known, reached, table::fresh);
+        long instant = inheritedDeletes.awaitLatest(mayBeOutdated ? table.fresh() : known, reached, table::fresh);
         requireNoOverwrite(instant);
-        caughtUp = start;
         reachedAt.put(instant, start);
+        caughtUp = start;
         if (reachedAt.size() > MOST_INSTANTS_REMEMBERED) {
             reachedAt.pollFirstEntry();
         }

@@ -150,7 +150,7 @@ final class TableWatch {
         if (!known.leader().asleep() || now - confirmedNanos < Pings.INTERVAL.toNanos()) {
             return known;
         }
-        TableState fresh = end.including(known.instant()).state();
+        TableState fresh = end.latest().state();
         confirmedNanos = now;
         return fresh;
     }
