@@ -42,7 +42,7 @@ final class ResumingReply extends InputStream {
     private final CRC32C given = new CRC32C();
     private List<String> columns = List.of();
     private long position;
-    private boolean exactText;
+    private final boolean exactText;
     private volatile Reply reply;
     private InputStream rows;
     private volatile boolean closed;
@@ -87,9 +87,9 @@ final class ResumingReply extends InputStream {
                 .toList());
     }
 
-    /** A server of an earlier release names none. */
-    private boolean hasSameTerms(Reply again) {
-        return terms.isEmpty() || again.header(TERMS).or(() -> terms).equals(terms);
+    private boolean hasSameForm(Reply again) {
+        return again.header(TERMS).equals(terms)
+                && again.header(MediaType.EXACT_HEADER).isPresent() == exactText;
     }
 
     void noteColumns(List<String> names) {
@@ -151,9 +151,9 @@ final class ResumingReply extends InputStream {
         return servers.send(call.apply(asked.pinnedAt(instant)), again -> {
             reply = again;
             rows = again.rows();
-            exactText &= again.header(MediaType.EXACT_HEADER).isPresent();
+
             return closed
-                    || (snapshotOf(again).equals(snapshotId) && hasSameTerms(again) && skipGiven() == given.getValue());
+                    || (snapshotOf(again).equals(snapshotId) && hasSameForm(again) && skipGiven() == given.getValue());
         });
     }
 

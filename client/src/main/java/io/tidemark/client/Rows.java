@@ -72,7 +72,7 @@ public final class Rows implements Iterable<Object[]>, AutoCloseable {
         return reply.indexTerms();
     }
 
-    /** For {@link Index#lookupExactText}: false once a server of an earlier release has answered, which gives U+FFFD all the same. */
+    /** Whether text that is not UTF-8 keeps its bytes, as {@link Index#lookupExactText} asks. */
     public boolean hasExactText() {
         return reply.hasExactText();
     }

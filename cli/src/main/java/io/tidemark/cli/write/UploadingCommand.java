@@ -1,6 +1,5 @@
 package io.tidemark.cli.write;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.common.InputFile;
 import io.tidemark.cli.common.InputOptions;
 import io.tidemark.client.CommitOutcome;
@@ -12,26 +11,21 @@ import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.columns.DurationUnits;
-import io.tidemark.engine.commit.ReplacedValues;
 import io.tidemark.engine.imports.PathLevels;
 import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.PartKind;
-import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.text.InputRules;
 import io.tidemark.format.text.MediaType;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.StoreConfig;
 import io.tidemark.store.Stores;
-import io.tidemark.timeline.change.PropertyChanges;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +48,6 @@ abstract class UploadingCommand extends CommittingCommand {
     private Consumer<Map<String, String>> onDurations = _ -> {};
     private Consumer<List<String>> onUnknownLevels = _ -> {};
     private boolean keyed;
-    private BiConsumer<List<String>, List<String>> onLeftOut = (_, _) -> {};
 
     /** Returns the parts, in order. */
     abstract List<String> upload(TableWriter writer, InputRules rules);
@@ -65,7 +58,7 @@ abstract class UploadingCommand extends CommittingCommand {
     protected void run(TidemarkClient client, Table table) throws IOException {
         onDurations = units -> holdToUnits(client, table, units);
         onUnknownLevels = paths -> checkLevels(client, table, paths);
-        onLeftOut = (written, columns) -> checkBesideOlderServers(client, table, written, columns);
+
         List<String> parts;
         try (ObjectStore store = directStore(client)) {
             TableInfo info = table.info();
@@ -86,26 +79,9 @@ abstract class UploadingCommand extends CommittingCommand {
                 summary(rows, table.name()) + " at instant " + done.instant() + ".");
     }
 
-    /** A sequencer of an earlier release takes no units from the parts, so they must be recorded now. */
+    /** So that a unit which does not fit is refused before the upload. */
     private static void holdToUnits(TidemarkClient client, Table table, Map<String, String> units) {
-        String path = "/v1/tables/" + table.name();
-        int level = client.get(path).path("feature_level").asInt();
-        client.post(
-                path + "/durations",
-                level >= PropertyChanges.FEATURE_LEVEL
-                        ? Map.of("units", units, "in_parts", true)
-                        : Map.of("units", DurationUnits.atLevel(level, units)));
-    }
-
-    /** A sequencer of an earlier release does not look at what a part leaves out. */
-    private static void checkBesideOlderServers(
-            TidemarkClient client, Table table, List<String> parts, List<String> missing) {
-        String path = "/v1/tables/" + table.name();
-        JsonNode view = client.get(path);
-        // A server of 0.4.0 has neither that field nor the route.
-        if (view.path("feature_level").asInt() < ReplacedValues.LEVEL_OF_THE_GUARD && view.has("guessed_columns")) {
-            client.post(path + "/input/check", Map.of("parts", parts, "missing", missing));
-        }
+        client.post("/v1/tables/" + table.name() + "/durations", Map.of("units", units, "in_parts", true));
     }
 
     private static void checkLevels(TidemarkClient client, Table table, List<String> paths) {
@@ -149,15 +125,7 @@ abstract class UploadingCommand extends CommittingCommand {
                 try (Stream<Object[]> read = siblings.watching(
                         file,
                         file.rows(writer.columns(kind), scheduler, ofFile, onDurations.andThen(omissions::addUnits)))) {
-                    List<String> written = uploadRows(writer, kind, read, omissions);
-                    List<String> leftOut = writer.columns(kind).stream()
-                            .filter(omissions::isOfAllRows)
-                            .map(Column::name)
-                            .toList();
-                    if (!leftOut.isEmpty() && said != Omissions.Said.NULL) {
-                        onLeftOut.accept(written, leftOut);
-                    }
-                    parts.addAll(written);
+                    parts.addAll(uploadRows(writer, kind, read, omissions));
                 }
             }
         }

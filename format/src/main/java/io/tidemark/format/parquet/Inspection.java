@@ -63,7 +63,7 @@ record Inspection(
 
     /** Leaves it with the take-in. A file whose pages are to be read is checked once its binding is known. */
     Survey survey(TakeIn takeIn) {
-        ValueCheck check = check(reachIn(takeIn), false);
+        ValueCheck check = check(reachIn(takeIn));
         Survey survey = new Survey(
                 takeIn.shared(outline()),
                 source,
@@ -74,7 +74,7 @@ record Inspection(
     }
 
     ParquetSource bindChecked(Schema schema, Binding binding, TakeIn takeIn) {
-        return bind(schema, binding, check(reachIn(takeIn), takeIn.refusesRawText()));
+        return bind(schema, binding, check(reachIn(takeIn)));
     }
 
     private Reach reachIn(TakeIn takeIn) {
@@ -85,7 +85,7 @@ record Inspection(
     }
 
     ParquetSource bind(Schema schema, Binding binding, Reach reach) {
-        return bind(schema, binding, check(reach, false));
+        return bind(schema, binding, check(reach));
     }
 
     private ParquetSource bind(Schema schema, Binding binding, ValueCheck check) {
@@ -132,7 +132,7 @@ record Inspection(
                 verdict.deferred())));
     }
 
-    private ValueCheck check(Reach reach, boolean refusesRawText) {
-        return new ValueCheck(file, footer, metadata, scheduler, reach, refusesRawText);
+    private ValueCheck check(Reach reach) {
+        return new ValueCheck(file, footer, metadata, scheduler, reach);
     }
 }

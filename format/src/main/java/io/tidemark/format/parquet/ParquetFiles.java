@@ -443,7 +443,7 @@ public final class ParquetFiles {
             FileMetaData metadata = trailer.decode();
             Footer footer = Footer.of(trailer, metadata);
             ValueCheck check =
-                    new ValueCheck(file, footer, metadata, scheduler, ValueCheck.Reach.DOUBTFUL_TO_OTHERS, false);
+                    new ValueCheck(file, footer, metadata, scheduler, ValueCheck.Reach.DOUBTFUL_TO_OTHERS);
             check.run(new Projection(source.location(), footer, source.binding(), List.of(column)).sources());
             return check.foundFalseBounds();
         });

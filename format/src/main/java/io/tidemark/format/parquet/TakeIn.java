@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * asked about a file. They read pages only of the small files that fit an allowance for the whole take-in.
  */
 public final class TakeIn extends ForwardingStore {
-    /** Below it some node would trust any file, so all text and the other doubtful columns are still read. */
-    public static final int FEATURE_LEVEL = 4;
 
     /** Enough for a commit's keys to need no second read of their footers, and too little to empty a cache. */
     private static final long CACHED_FOOTER_BYTES = 16 << 20;
@@ -44,16 +42,9 @@ public final class TakeIn extends ForwardingStore {
 
     private record Bound(Survey survey, Schema schema, Binding offered, Binding result) {}
 
-    enum Rules {
-        /** Checks that need pages beyond the allowance are left to reads. */
-        DEFERRING,
-        /** For a file by itself, outside any table. */
-        THOROUGH,
-        /** As thorough, and text must be UTF-8. */
-        BESIDE_OLDER_NODES
-    }
+    /** Whether checks that need pages beyond the allowance are left to reads. A file by itself, outside any table, gets them at once. */
+    private final boolean defersChecks;
 
-    private final Rules rules;
     private final Map<Version, byte[]> wholeFiles = new ConcurrentHashMap<>();
     private final Map<String, Survey> surveys = new ConcurrentHashMap<>();
     private final Map<FileOutline, FileOutline> outlines = new ConcurrentHashMap<>();
@@ -66,25 +57,27 @@ public final class TakeIn extends ForwardingStore {
     private long pageBytesLeft;
     private long footerBytesLeft = CACHED_FOOTER_BYTES;
 
-    private TakeIn(ObjectStore store, Rules rules, long pageBytes) {
+    private TakeIn(ObjectStore store, boolean defersChecks, long pageBytes) {
         super(store);
-        this.rules = rules;
+        this.defersChecks = defersChecks;
         this.pageBytesLeft = pageBytes;
     }
 
-    /** @param level the table's feature level */
-    public static TakeIn of(ObjectStore store, int level) {
-        return new TakeIn(
-                store, level >= FEATURE_LEVEL ? Rules.DEFERRING : Rules.BESIDE_OLDER_NODES, BlockSums.SMALL_FILE_BYTES);
+    public static TakeIn of(ObjectStore store) {
+        return new TakeIn(store, true, BlockSums.SMALL_FILE_BYTES);
+    }
+
+    public static TakeIn of(ObjectStore store, int unusedLevel) {
+        return of(store);
     }
 
     /** A worker's part of a take-in, whose allowance is the server's to spend. */
     public static TakeIn partOf(ObjectStore store, boolean defersChecks) {
-        return new TakeIn(store, defersChecks ? Rules.DEFERRING : Rules.BESIDE_OLDER_NODES, 0);
+        return new TakeIn(store, defersChecks, 0);
     }
 
     static TakeIn ofOneFile(ObjectStore store) {
-        return new TakeIn(store, Rules.THOROUGH, BlockSums.SMALL_FILE_BYTES);
+        return new TakeIn(store, false, BlockSums.SMALL_FILE_BYTES);
     }
 
     /** As {@link Scheduler#map}, and leaves {@link FooterPacks} of the footers that it reads. Only a few packs are in memory at once. */
@@ -142,12 +135,8 @@ public final class TakeIn extends ForwardingStore {
         return likelyFooterBytes;
     }
 
-    boolean refusesRawText() {
-        return rules == Rules.BESIDE_OLDER_NODES;
-    }
-
     public boolean defersChecks() {
-        return rules == Rules.DEFERRING;
+        return defersChecks;
     }
 
     /** Whether inspecting the file will probably take no request. */

@@ -18,7 +18,6 @@ import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.parquet.value.Conversions;
 import io.tidemark.format.parquet.value.LegacyTimes;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.schema.RawText;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import java.time.Duration;
@@ -72,7 +71,7 @@ final class ValueCheck {
     private final StoredFile file;
     private final Scheduler scheduler;
     private final Reach reach;
-    private final boolean refusesRawText;
+
     private final boolean byFastparquet;
     private final Footer footer;
     private final List<RowGroup> groups;
@@ -81,14 +80,7 @@ final class ValueCheck {
     private @Nullable String quirk;
     private boolean deferred;
 
-    ValueCheck(
-            StoredFile file,
-            Footer footer,
-            FileMetaData metadata,
-            Scheduler scheduler,
-            Reach reach,
-            boolean refusesRawText) {
-        this.refusesRawText = refusesRawText;
+    ValueCheck(StoredFile file, Footer footer, FileMetaData metadata, Scheduler scheduler, Reach reach) {
         this.file = file;
         this.scheduler = scheduler;
         this.reach = reach;
@@ -299,16 +291,14 @@ final class ValueCheck {
         return switch (kind) {
             case INT96, TIME_NANOS -> true;
             case NANOS -> type != Type.Primitive.LONG;
-            case BYTES, TEXT -> refusesRawText && type == Type.Primitive.STRING;
+
             default -> false;
         };
     }
 
     private Object convert(Leaf leaf, Type type, Conversion conversion, byte[] bytes, int start, int length) {
         try {
-            Object value = conversion.value(bytes, start, length);
-            RawText.refuseIn(value);
-            return value;
+            return conversion.value(bytes, start, length);
         } catch (RuntimeException e) {
             throw refuse(leaf, "has a value that does not fit " + Types.name(type) + ": " + e.getMessage());
         }

@@ -1,11 +1,7 @@
 package io.tidemark.format.schema;
 
-import io.tidemark.core.ErrorCode;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A value of a {@code string} column whose bytes are not UTF-8, as Spark and Arrow let a file have. A {@link String} could not
@@ -14,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 public final class RawText {
     /** What Java and Spark show in place of bytes that are not UTF-8. */
     public static final char REPLACEMENT = '\uFFFD';
-
-    /** Nodes below it cannot read a row that has such text, so no table takes one until then. */
-    public static final int FEATURE_LEVEL = 4;
 
     private final byte[] bytes;
 
@@ -37,21 +30,6 @@ public final class RawText {
     /** The stored form of either kind of text. */
     public static byte[] bytesOf(Object text) {
         return text instanceof RawText raw ? raw.bytes.clone() : Values.utf8((String) text);
-    }
-
-    /** For a table below {@link #FEATURE_LEVEL}. Looks into lists, maps and structs. */
-    public static void refuseIn(@Nullable Object value) {
-        if (value instanceof RawText) {
-            throw ErrorCode.INVALID.error("Text that is not UTF-8 needs feature level " + FEATURE_LEVEL
-                    + ", which a table gets once every node has been upgraded: '" + Values.abbreviate(value.toString())
-                    + "'");
-        }
-        if (value instanceof Collection<?> elements) {
-            elements.forEach(RawText::refuseIn);
-        } else if (value instanceof Map<?, ?> map) {
-            refuseIn(map.keySet());
-            refuseIn(map.values());
-        }
     }
 
     int length() {

@@ -55,7 +55,7 @@ class TakeInTest {
     @Test
     void aLargeFileTakesOneReadHoweverOftenItIsAskedAbout() throws IOException {
         writeLarge(ORDINARY);
-        ParquetFiles files = takingIn(TakeIn.FEATURE_LEVEL);
+        ParquetFiles files = takingIn();
 
         files.outlineOf(NAME);
         files.fieldsOf(NAME);
@@ -63,13 +63,13 @@ class TakeInTest {
 
         assertThat(counted.count(RequestKind.STAT).requests()).isEqualTo(1);
         assertThat(counted.count(RequestKind.READ)).isEqualTo(new CountingStore.Count(1, 32 << 10, 0));
-        assertThat(source).isEqualTo(takingIn(TakeIn.FEATURE_LEVEL).inspect(NAME, SCHEMA));
+        assertThat(source).isEqualTo(takingIn().inspect(NAME, SCHEMA));
     }
 
     @Test
     void smallFilesShareOneAllowance() throws IOException {
         write(250, row -> row.append("id", 1L).append("at", ORDINARY), Map.of());
-        ParquetFiles files = takingIn(TakeIn.FEATURE_LEVEL);
+        ParquetFiles files = takingIn();
         int count = 20;
         for (int i = 0; i < count; i++) {
             fixture.store.put("copy-" + i, fixture.store.get(NAME));
@@ -83,7 +83,7 @@ class TakeInTest {
 
     @Test
     void filesThatFillOtherColumnsKeepNoFieldsOfTheirOwn() throws IOException {
-        ParquetFiles files = takingIn(TakeIn.FEATURE_LEVEL);
+        ParquetFiles files = takingIn();
         fixture.writeForeign(folder.resolve("a"), FIELDS, options -> options, 1, (row, i) -> row.append("id", 1L));
         fixture.writeForeign(folder.resolve("b"), FIELDS, options -> options, 1, (row, i) -> row.append("text", "x"));
         fixture.writeForeign(folder.resolve("c"), "optional int64 id;", options -> options, 1, (row, i) -> {});
@@ -109,7 +109,7 @@ class TakeInTest {
     void aFollowedFileWithinTheAllowanceGetsItsDigestAndNoCheck() throws IOException {
         write(50, row -> row.append("at", time(2027, 1)), Map.of());
 
-        assertThat(takingIn(TakeIn.FEATURE_LEVEL)
+        assertThat(takingIn()
                         .inspectFooter(NAME, SCHEMA, fields -> Binding.BY_NAME)
                         .digest())
                 .isNotNull();
@@ -139,7 +139,7 @@ class TakeInTest {
                 row -> row.append("at", ids.get() == 7 ? time(2027, 1) : ORDINARY)
                         .append("id", ids.getAndIncrement()),
                 Map.of());
-        ParquetReader reader = fixture.files.open(takingIn(TakeIn.FEATURE_LEVEL).inspect(NAME, SCHEMA));
+        ParquetReader reader = fixture.files.open(takingIn().inspect(NAME, SCHEMA));
         Column id = SCHEMA.columns().get(0);
         Column at = SCHEMA.columns().get(2);
 
@@ -173,7 +173,7 @@ class TakeInTest {
         byte[] bytes = fixture.store.get(NAME);
         bytes[bytes.length / 2] ^= 1;
         fixture.store.put(NAME, bytes);
-        ParquetSource source = takingIn(TakeIn.FEATURE_LEVEL).inspect(NAME, SCHEMA);
+        ParquetSource source = takingIn().inspect(NAME, SCHEMA);
         ParquetReader reader = fixture.files.open(source);
 
         assertThat(Fixture.keys(reader, SCHEMA.columns().subList(0, 1))).hasSize(ROWS_OF_A_LARGE_FILE);
@@ -186,7 +186,7 @@ class TakeInTest {
         MisreadFiles misread = new MisreadFiles(fixture.files, Fixture.SCHEDULER, cache);
         for (int year : List.of(9999, 2027)) {
             writeLarge(time(year, 0));
-            ParquetSource source = takingIn(TakeIn.FEATURE_LEVEL).inspect(NAME, SCHEMA);
+            ParquetSource source = takingIn().inspect(NAME, SCHEMA);
             assertThat(misread.among(Stream.of(source), SCHEMA)).hasSize(year == 9999 ? 1 : 0);
         }
     }
@@ -205,7 +205,7 @@ class TakeInTest {
         String searchable = new String(bytes, StandardCharsets.ISO_8859_1);
         List.of("<50>", "<550>", "<1050>").forEach(text -> bytes[searchable.indexOf(text)] ^= 1);
         fixture.store.put(NAME, bytes);
-        ParquetReader reader = fixture.files.open(takingIn(TakeIn.FEATURE_LEVEL).inspect(NAME, SCHEMA));
+        ParquetReader reader = fixture.files.open(takingIn().inspect(NAME, SCHEMA));
         IntPredicate dead = row -> row < 100 || row % 7 == 0 || (row >= 480 && row < 630) || row >= 1000;
 
         List<String> live = new ArrayList<>();
@@ -225,25 +225,14 @@ class TakeInTest {
                 .hasMessageContainingAll(NAME, "checksum");
     }
 
-    @Test
-    void besideOlderNodesDoubtfulColumnsAreStillRead() throws IOException {
-        writeLarge(ORDINARY);
-        assertThat(takingIn(3).inspect(NAME, SCHEMA).binding().unchecked()).isFalse();
-
-        writeLarge(time(2027, 1));
-        ParquetFiles files = takingIn(3);
-        files.outlineOf(NAME);
-        assertThatThrownBy(() -> files.inspect(NAME, SCHEMA)).hasMessageContaining("finer than a microsecond");
-    }
-
     private void assertRefusedAfterASurvey(Schema schema, String problem) {
-        ParquetFiles files = takingIn(TakeIn.FEATURE_LEVEL);
+        ParquetFiles files = takingIn();
         files.outlineOf(NAME);
         assertThatThrownBy(() -> files.inspect(NAME, schema)).hasMessageContainingAll(NAME, problem);
     }
 
     private void assertFailsOnlyItsColumn(String problem) {
-        ParquetFiles files = takingIn(TakeIn.FEATURE_LEVEL);
+        ParquetFiles files = takingIn();
         files.outlineOf(NAME);
         ParquetReader reader = fixture.files.open(files.inspect(NAME, SCHEMA));
         List<Column> others = SCHEMA.columns().subList(0, 2);
@@ -256,8 +245,8 @@ class TakeInTest {
         assertThatThrownBy(() -> reader.fetch(time, new int[] {5})).hasMessageContainingAll(NAME, problem);
     }
 
-    private ParquetFiles takingIn(int level) {
-        return new ParquetFiles(TakeIn.of(counted, level), Fixture.SCHEDULER, cache);
+    private ParquetFiles takingIn() {
+        return new ParquetFiles(TakeIn.of(counted), Fixture.SCHEDULER, cache);
     }
 
     private static NanoTime time(int year, long nanos) {

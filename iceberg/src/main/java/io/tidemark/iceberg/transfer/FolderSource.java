@@ -46,11 +46,8 @@ final class FolderSource {
     private final NodeContext context;
     private final ImportPolicy policy;
 
-    private final int level;
+    FolderSource(NodeContext context, ImportPolicy policy) {
 
-    /** @param level the new table's feature level */
-    FolderSource(NodeContext context, ImportPolicy policy, int level) {
-        this.level = level;
         this.context = context;
         this.policy = policy;
     }
@@ -134,7 +131,7 @@ final class FolderSource {
                                 + " Import that folder if it has the value, and otherwise rename it.");
             }
         }
-        return level < Binding.LEVEL_OF_BLANKS ? binding : binding.sparingBlanks(file.outline, schema.columns());
+        return binding.sparingBlanks(file.outline, schema.columns());
     }
 
     private static List<Column> storedColumns(List<Found> files) {

@@ -82,7 +82,7 @@ public final class Importer {
     }
 
     private Importer forOneImport() {
-        return new Importer(context.during(TakeIn.of(context.store(), server.levelOfNewTables())), server, policy);
+        return new Importer(context.during(TakeIn.of(context.store())), server, policy);
     }
 
     private TableState create(ImportRequest request, Caller caller, FooterSteps footers) {
@@ -123,8 +123,7 @@ public final class Importer {
                         id,
                         read(
                                 request,
-                                () -> new FolderSource(context, policy, server.levelOfNewTables())
-                                        .read(footers, server.board(), id, listed))));
+                                () -> new FolderSource(context, policy).read(footers, server.board(), id, listed))));
     }
 
     private TableState create(ImportRequest request, FreeName vacancy, String id, ForeignTable foreign) {

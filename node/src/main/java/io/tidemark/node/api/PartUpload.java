@@ -3,7 +3,6 @@ package io.tidemark.node.api;
 import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
-import io.tidemark.core.Lookahead;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.format.part.Omissions;
@@ -12,7 +11,6 @@ import io.tidemark.format.part.PartSeries;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.schema.RawText;
 import io.tidemark.format.text.CsvOptions;
 import io.tidemark.format.text.InputRules;
 import io.tidemark.format.text.MediaType;
@@ -20,7 +18,6 @@ import io.tidemark.format.text.RowInput;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Lane;
 import io.tidemark.timeline.state.TableState;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -30,7 +27,6 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Turns an upload into parts, within the memory that the server has for uploads. */
 final class PartUpload implements Allowance {
@@ -84,15 +80,9 @@ final class PartUpload implements Allowance {
         if (format == MediaType.PARQUET) {
             return spool.hold(
                     exchange.body(),
-                    (store, location) ->
-                            write.apply(readableByAll(state, input.readParquet(store, location, columns, this))));
+                    (store, location) -> write.apply(input.readParquet(store, location, columns, this)));
         }
         return write.apply(input.readText(format, exchange.body(), columns, CsvOptions.ofHeader(contentType), this));
-    }
-
-    /** Whether a row of the written upload left a field out. */
-    boolean isSparse() {
-        return !omissions.fields().isEmpty();
     }
 
     private static void requireKnownParameters(String contentType) {
@@ -116,20 +106,6 @@ final class PartUpload implements Allowance {
         return InputRoutes.areRefused(parameter.group(1).toLowerCase(Locale.ROOT))
                 ? Omissions.Said.REFUSE
                 : Omissions.Said.NULL;
-    }
-
-    private static Iterator<Object[]> readableByAll(TableState table, Iterator<Object[]> rows) {
-        if (table.header().level() >= RawText.FEATURE_LEVEL) {
-            return rows;
-        }
-        return new Lookahead<>() {
-            @Override
-            protected Object @Nullable [] read() {
-                Object[] row = rows.hasNext() ? rows.next() : null;
-                RawText.refuseIn(row == null ? null : Arrays.asList(row));
-                return row;
-            }
-        };
     }
 
     @Override

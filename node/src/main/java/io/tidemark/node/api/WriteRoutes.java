@@ -10,7 +10,6 @@ import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.columns.DurationUnits;
 import io.tidemark.engine.commit.Commit;
-import io.tidemark.engine.commit.ReplacedValues;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.format.part.PartKind;
@@ -92,13 +91,8 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
         if (server.sequences(Paths.table(exchange))) {
             server.writes().partBegins();
         }
-        PartUpload upload = new PartUpload(exchange);
-        String part = upload.write(context, spool, state, units -> holdToUnits(exchange, state, units, true), kind);
-        if (upload.isSparse() && state.header().level() < ReplacedValues.LEVEL_OF_THE_GUARD) {
-            // This stands in for a sequencer of an earlier release. Only the commit knows of its other parts.
-            new ReplacedValues(state, server.reader(state)).requireNoneLostByParts(List.of(part), List.of());
-        }
-        return part;
+        return new PartUpload(exchange)
+                .write(context, spool, state, units -> holdToUnits(exchange, state, units, true), kind);
     }
 
     private Object durations(Exchange exchange) {
@@ -111,7 +105,7 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
         Target target = Target.of(server, exchange);
         TableState table = target.table();
         boolean inParts = request.flag("in_parts");
-        if (NewPartitions.recordsUnitsAtOnce(table, inParts)) {
+        if (!inParts) {
             List<?> copy = List.of("durations", units);
             if (!DurationUnits.areRecorded(table.header().properties(), units.keySet())) {
                 target.refuseIfMeantForEarlierTable(copy);
