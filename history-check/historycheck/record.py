@@ -16,10 +16,9 @@ CALLS = "calls.jsonl.gz"
 FAULTS = "faults.jsonl"
 NO_REPLY = 0
 LEVEL_RELEASED = "restart-at-newest-level"
-OLD_RELEASE = "begin-on-an-old-release"
 STORE_LOST = "store-lost"
 # The feature level of the last release, at which a trial begins.
-HELD_LEVEL = 3
+HELD_LEVEL = 5
 
 _EPOCH = time.time() - time.monotonic()
 

@@ -195,7 +195,6 @@ class JudgeTest(unittest.TestCase):
             held = sample.calls["upload held"].request["rows"][0]
             sample.upload("narrow", [list(held)])
             held[len(HELD)] = weight
-            sample.add("level", "table", {}, table(11, "i") | {"feature_level": 5})
             sample.upload("again", sample.calls["upload narrow"].request["rows"])
             if spelt_out:
                 again = sample.calls["upload again"].request
@@ -249,7 +248,6 @@ class JudgeTest(unittest.TestCase):
         sample.upload("late", [list(held)])
         sample.calls["upload late"].request["columns"] = [*sample.calls["upload narrow"].request["columns"], "weight"]
         held[len(HELD)] = 1.5
-        sample.add("level", "table", {}, table(11, "i") | {"feature_level": 5})
         sample.commit("wipe", "r7", ["narrow"], {"instant": 99})
         sample.commit("late", "r7", ["late"], {"instant": 99})
         self.assertIn("wiped values", str(sample.verdict().violations))
@@ -365,9 +363,9 @@ class JudgeTest(unittest.TestCase):
 
     def test_a_level_never_falls_and_must_rise_once_it_is_released(self) -> None:
         for first, last, released, broken in (
-            (3, 4, True, []),
-            (4, 3, False, [Promise.LEVEL_RISES]),
-            (3, 3, True, [Promise.LEVEL_RISES]),
+            (5, 6, True, []),
+            (6, 5, False, [Promise.LEVEL_RISES]),
+            (5, 5, True, [Promise.LEVEL_RISES]),
         ):
             sample = Sample()
             sample.calls["table"].reply["feature_level"] = first

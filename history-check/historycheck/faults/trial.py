@@ -8,7 +8,7 @@ from argparse import Namespace
 from pathlib import Path
 
 from ..load.driver import LOAD_BEGINS
-from ..record import OLD_RELEASE, Fault, add_fault, now
+from ..record import Fault, add_fault, now
 from .cluster import Cluster
 from .nemesis import Nemesis
 
@@ -39,8 +39,6 @@ async def trial(folder: Path, options: Namespace) -> None:
         try:
             assert clients.stdout
             if (await clients.stdout.readline()).decode().strip() == LOAD_BEGINS:
-                if options.upgrade_from:
-                    add_fault(folder, Fault(OLD_RELEASE, now(), now(), []))
                 await Nemesis(cluster, folder, options.seed, options.fault).work(
                     options.seconds, options.share_held, options.at_once, options.lose_store
                 )

@@ -13,7 +13,7 @@ from .existence import judge_columns, judge_existence
 from .figures import figures
 from .following import judge_following
 from .instants import judge_freshness, judge_retention
-from .levels import judge_levels, without_refusals_by_old_nodes
+from .levels import judge_levels
 from .limits import judge_limits
 from .order import HighWater
 from .plans import judge_plans
@@ -39,7 +39,6 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
 
     clocks = [0, *(fault.clock_seconds for fault in faults)]
     skew = _CLOCK_SKEW_SECONDS + max(clocks) - min(clocks)
-    record = without_refusals_by_old_nodes(record, faults, skew)
     commits_by_level: Counter[int] = Counter()
     all_commits: list[Commit] = []
     all_builds: list[Build] = []

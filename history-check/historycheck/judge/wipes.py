@@ -8,9 +8,6 @@ from ..record import Call, Json, Row
 from .commits import Commit
 from .verdict import Promise, Verdict
 
-# Below it the sequencer may be of a release that lets an added column be wiped.
-_LEVEL_OF_THE_GUARD = 5
-
 
 def refusals_to_wipe(key: list[str], calls: list[Call], commits: list[Commit]) -> set[int]:
     """The lines of those that have a ground: a row of the same key, with a value in a missing column, may be live."""
@@ -42,8 +39,6 @@ def judge_wipes(
     key: list[str], calls: list[Call], commits: list[Commit], deleted: dict[int, set[Row]], verdict: Verdict
 ) -> None:
     views = [call for call in calls if call.kind == "table" and call.ok]
-    guarded = (view for view in views if view.reply["feature_level"] >= _LEVEL_OF_THE_GUARD)
-    since = min((view.reply["instant"] for view in guarded), default=inf)
     # The Java client's stand-in adds nulls for the columns that its writer knows.
     exact = {"lake", *(view.server for view in views)}
     uploads = {call.reply["part"]: call for call in calls if call.kind == "upload" and call.ok}
@@ -66,7 +61,7 @@ def judge_wipes(
             for upload, part in zip(sent, commit.parts)
             if upload.request["rows"] == part["rows"]
         )
-        if instant > since and lacked:
+        if lacked:
             verdict.require(Promise.DURABLE, not wiped, commit.first, "wiped values of", list(wiped)[:2])
         live |= {one: () if part["kind"] == "deletes" else row for one, part, row in written}
 

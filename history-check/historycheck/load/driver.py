@@ -50,7 +50,7 @@ def record(options: Namespace) -> None:
         run.stopping.set()
 
     def follow_delta() -> None:
-        """That needs the newest feature level, so it begins amid the faults."""
+        """So that a table is also made at the newest feature level, amid the faults."""
         if Client(pruners[0].session, "delta").await_newest_level():
             follower = Follower(run, options.delta_source, delta=True)
             followers.append(follower)

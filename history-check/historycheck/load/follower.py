@@ -7,7 +7,7 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
-from ..record import HELD_LEVEL, Call, Json, Row, now
+from ..record import Call, Json, Row, now
 from .pipe import Pipe
 from .session import Client, Run, Session
 from .tables import ALL_COLUMNS, Table
@@ -139,8 +139,6 @@ class Follower:
             self._replace_index(client, *client.random.choice(list(_LAYOUTS.items())))
 
     def _replace_index(self, client: Client, column: str, layout: str) -> None:
-        if column not in SOURCE_COLUMNS and client.insist("table", {}).reply["feature_level"] <= HELD_LEVEL:
-            return
         note = {"index": f"index_{next(self.session.builds)}"}
         # With every column included, the index alone answers each lookup.
         manners: list[Json] = [{"layout": layout}, {"include": list(SOURCE_COLUMNS)}]

@@ -2,7 +2,7 @@
 
 import itertools
 
-from ..record import HELD_LEVEL, Call, Json
+from ..record import Call, Json
 from ..terms import column_of, in_list
 from .session import Client, Index, Session
 from .tables import ADDED_TYPES, INCLUDES, INDEXES
@@ -33,9 +33,8 @@ class Builder(Client):
 
     def create(self, max_rows_per_second: int | None) -> Index:
         taken = [index.columns for index in self.indexes]
-        takes_terms = self.call("table", {}).reply.get("feature_level", 0) > HELD_LEVEL
         known = set(self.session.columns)
-        possible = [choice for choice in INDEXES if set(map(column_of if takes_terms else str, choice[0])) <= known]
+        possible = [choice for choice in INDEXES if set(map(column_of, choice[0])) <= known]
         columns, layout = self.random.choice([choice for choice in possible if choice[0] not in taken] or possible)
         may_cover = layout == "sorted" and not any(map(in_list, columns[1:]))
         wanted = self.random.choice(INCLUDES) if may_cover else []
@@ -89,7 +88,7 @@ class Builder(Client):
         self._change("limit", {"max_rows_per_second": None}, index)
 
     def _change(self, kind: str, request: Json, index: Index) -> Call:
-        """Every limit and every other index is guarded by Tidemark-Seen, which makes late copies of these requests void."""
+        """Tidemark-Seen guards every limit and every other index, and makes late copies of these requests void."""
         needs_a_header = kind == "limit" or index.name != f"index_{index.build}"
         guarded = index.build % 2 or needs_a_header
         while (call := self.call(kind, request, index.note() | (self._seen() if guarded else {}))).unknown:

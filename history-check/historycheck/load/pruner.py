@@ -1,7 +1,6 @@
 """Deletes by condition from a table of its own, beside a writer of the same few keys, builds, readers and upkeep."""
 
 import itertools
-import time
 from collections.abc import Callable
 
 from ..terms import column_of
@@ -27,15 +26,11 @@ class Pruner(Client):
         return [self._work, self.builder.work, *(other.work for other in others)]
 
     def _work(self) -> None:
-        self.await_newest_level()
         for number in itertools.takewhile(lambda _: self.rest(0.5), itertools.count()):
             column = self.random.choice([term for term in _TERMS if column_of(term) in self.session.columns])
             condition = self.table.condition([column], "sorted", self.random)
             request = {"request_id": f"delete-{number}", "column": column} | condition
-            # A node of the last release has no such route.
-            while (done := self.insist("delete", request)).error == "not_found":
-                time.sleep(0.1)
-            if done.ok:
+            if (done := self.insist("delete", request)).ok:
                 # This shows the judge which of the commits that ran beside the deletion came before it.
                 self.insist("scan", {"at": done.reply["instant"]})
                 self.call("scan", {"at": done.reply["instant"] - 1})

@@ -48,7 +48,7 @@ class Reader(Client):
 
     def _manner(self, index: Index) -> Json:
         manner: Json = {"order": "index"} if index.layout == "sorted" and self.random.random() < 0.3 else {}
-        if manner and self.session.newest_level and self.random.random() < 0.5:
+        if manner and self.random.random() < 0.5:
             manner["descending"] = True
         if index.include and self.random.random() < 0.7:
             manner["columns"] = sorted({*index.columns, *index.include, *self.table.key} & set(self.session.columns))

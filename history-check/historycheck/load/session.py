@@ -51,7 +51,6 @@ class Session:
     builds: Iterator[int] = field(default_factory=itertools.count)
     oldest_instant: int = 1
     latest_instant: int = 1
-    newest_level: bool = False
 
 
 class Client:
@@ -73,8 +72,6 @@ class Client:
         if call.ok:
             self.session.latest_instant = max(self.session.latest_instant, call.reply.get("instant", 0))
             self.session.oldest_instant = max(self.session.oldest_instant, call.reply.get("oldest_instant", 0))
-            if call.reply.get("feature_level", 0) > HELD_LEVEL:
-                self.session.newest_level = True
         elif call.unknown:
             time.sleep(0.1)
         return call

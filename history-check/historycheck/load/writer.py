@@ -116,9 +116,6 @@ class Writer(Client):
         call = self.call("upload", content, server=self._home)
         while not call.ok:
             time.sleep(0.1)
-            if call.error == "invalid" and content["kind"] == "rows":
-                # A table of 0.4.0 wants to be told the nulls of a column that has been added meanwhile.
-                content = content | {"columns": self.session.columns}
             call = self.call("upload", content)
         return str(call.reply["part"])
 
