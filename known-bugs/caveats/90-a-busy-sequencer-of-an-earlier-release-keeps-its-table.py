@@ -1,7 +1,8 @@
 """A busy sequencer of release 461ac376 is cut off from the other server, which cannot take its table over on a store with S3's delay.
 
-With --control that sequencer runs this release.
+A server of this release must refuse to start beside it, until it has been upgraded. With --control it runs this release at once.
 """
+# Fixed.
 
 import threading
 import time
@@ -19,7 +20,7 @@ def slowly(data):
 
 def case(site):
     def server(launcher=None):
-        node = behind_a_switch(site, "server", minio.through(slowly), "--feature-level=4")
+        node = behind_a_switch(site, "server", minio.through(slowly))
         node.command[0] = launcher or node.command[0]
         return node.start()
 
@@ -32,6 +33,15 @@ def case(site):
     busy.create("t", {"id": "long"})
     for _ in range(6):
         threading.Thread(target=write, daemon=True).start()
+    if not CONTROL:
+        try:
+            server()
+            return False, "a server started beside one of release 461ac376"
+        except RuntimeError as refusal:
+            if "First upgrade every node to 0.5.0" not in str(refusal):
+                return False, f"expected the step, got {refusal}"
+        busy.write("t", {"id": [4]})
+        busy.upgraded().write("t", {"id": [5]})
     other = server()
     other.write("t", {"id": [2]})
     commit = {"request_id": "1", "parts": [other.part("t", {"id": [3]})]}

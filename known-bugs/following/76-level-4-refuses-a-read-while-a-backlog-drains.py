@@ -1,7 +1,8 @@
 """Below feature level 5, a read gets `unavailable` after 10 s, though a slow worker is getting through the table's backlog.
 
-The script writes the log itself. --control runs at level 5.
+The script writes the log itself. Release 0.5.0 makes the table at level 4, or with --control at 5, and this release opens it.
 """
+# Fixed.
 
 import json
 import signal
@@ -38,8 +39,11 @@ def case(site):
            {"metaData": {"id": "t", "format": {"provider": "parquet", "options": {}}, "schemaString": json.dumps(SCHEMA),
                          "partitionColumns": [], "configuration": {}}},
            {"add": {"path": file.name, "partitionValues": {}, "size": file.stat().st_size, "modificationTime": 1, "dataChange": True}})
-    server, worker = (site.node(f"--feature-level={5 if CONTROL else 4}", role=role) for role in ("server", "worker"))
-    server.insist("POST", "/v1/follows", {"table": "t", "delta": log.parent.as_uri()}, headers=tag())
+    old = site.node(f"--feature-level={5 if CONTROL else 4}", release="ef6a044d")
+    old.insist("POST", "/v1/follows", {"table": "t", "delta": log.parent.as_uri()}, headers=tag())
+    old.stop()
+    server, worker = (site.node(role=role) for role in ("server", "worker"))
+    server.insist("GET", "/v1/tables/t/rows")
     commit_nothing(range(1, 4000))
     threading.Thread(target=starve, daemon=True).start()
     got = attempt(lambda: server.call("GET", "/v1/tables/t/rows", timeout=600)["rows"])

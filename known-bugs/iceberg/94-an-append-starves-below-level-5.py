@@ -1,7 +1,8 @@
 """Below feature level 5, a statement's append of a new key starves beside writers of other keys, on a store with S3's delay.
 
-The script takes Spark's steps with Iceberg Java. --control runs at level 5.
+The script takes Spark's steps with Iceberg Java. Release 0.5.0 makes the table at level 4, or with --control at 5, and this release opens it.
 """
+# Fixed.
 
 import itertools
 import threading
@@ -23,9 +24,10 @@ def case(site):
             attempt(lambda: node.write("t", {"id": [next(keys)], "status": ["other"]}))
 
     minio, keys = Minio(site), itertools.count(100)
-    node = site.node(f"--feature-level={5 if CONTROL else 4}", s3=minio.through(slowly))
+    node = site.node(f"--feature-level={5 if CONTROL else 4}", release="ef6a044d", s3=minio.through(slowly))
     node.create("t", {"id": "long", "status": "string"}, key=["id"])
     node.write("t", {"id": [1], "status": ["old"]})
+    node.upgraded()
     direct = variables(minio.port)
     session = Steps(node, {"io-impl": "org.apache.iceberg.aws.s3.S3FileIO", "s3.endpoint": minio.endpoint, "s3.path-style-access": "true",
                            "client.region": direct["AWS_REGION"], "s3.access-key-id": direct["AWS_ACCESS_KEY_ID"],
