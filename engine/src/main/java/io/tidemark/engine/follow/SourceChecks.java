@@ -34,7 +34,7 @@ final class SourceChecks {
     /** A pause is this many times as long as the comparison before it. */
     private static final int RESTING_FACTOR = 200;
 
-    /** After this much work on earlier snapshots comes a pause.  */
+    /** After this much work on earlier snapshots comes a pause. */
     private static final Duration LONGEST_WORK_ON_HISTORY = Duration.ofMinutes(10);
 
     /** A larger table waits for workers. */
@@ -181,6 +181,12 @@ final class SourceChecks {
                 checkHistory(head, state);
             }
         }
+        term.record(new SourceCompared(state.instant()));
+        doubted.compareAndSet(doubt, NONE);
+        dueNanos = term.scheduler().nanoTime() + pause.toNanos();
+        if (doubtedThrough(term.state()) > 0) {
+            clearDoubts();
+        }
         pauseAfterFailure = FIRST_PAUSE_AFTER_A_FAILURE;
     }
 
@@ -299,12 +305,6 @@ final class SourceChecks {
                 term.state().name(),
                 instant,
                 String.join(". ", findings.problems()));
-    }
-
-    private void record(TableState state, long instant) {
-        if (Follower.isAtLevel4(state)) {
-            term.record(new SourceCompared(instant));
-        }
     }
 
     private Optional<Findings> compare(TableState state, SourceHead head, long instant, SourceComparison.Depth depth) {

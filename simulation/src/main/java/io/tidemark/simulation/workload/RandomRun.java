@@ -3,7 +3,6 @@ package io.tidemark.simulation.workload;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.FollowCommand;
-import io.tidemark.engine.follow.Follower;
 import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
@@ -216,7 +215,7 @@ public final class RandomRun {
 
     private SourceWriter followSource(Client director) {
         ModelSource source = cluster.source();
-        if (Follower.isAtLevel4(cluster.oracle().state()) && dice.chance(0.35)) {
+        if (dice.chance(0.35)) {
             world.note(() -> "the source has Delta's manners");
             source.takeDeltasManners();
         }

@@ -1,11 +1,9 @@
 package io.tidemark.simulation.workload;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.FollowCommand;
-import io.tidemark.engine.follow.Follower;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.verify.Verification;
 import io.tidemark.simulation.cluster.Client;
@@ -18,7 +16,6 @@ import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.Violation;
-import io.tidemark.timeline.change.SnapshotsLost;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
@@ -81,13 +78,7 @@ final class SourceReads {
         if (!followed.contains(snapshotId)) {
             return mayBeLeftOut(snapshotId);
         }
-        // Below this level, a snapshot can expire only with all those before it.
-        int level = FeatureLevel.declaredOn(SnapshotsLost.class);
-        int first = followed.indexOf(snapshotId);
-        boolean withLater =
-                cluster.oracle().anyStateSince(1, state -> state.header().level() < level && state.following() != null);
-        return !followed.subList(first, withLater ? followed.size() : first + 1).stream()
-                        .allMatch(source::serves)
+        return !source.serves(snapshotId)
                 || source.history().indexOf(snapshotId)
                         <= source.placeInHistory(cluster.oracle().shortestRetention());
     }
@@ -134,9 +125,7 @@ final class SourceReads {
 
     /** For a cluster that closes idle tables, once the faults are healed. Commits come as the table goes to rest, and while it does. */
     void restAndWake(SourceWriter writer) {
-        for (int round = 0;
-                round < ROUNDS_OF_REST && Follower.isAtLevel4(cluster.oracle().state());
-                round++) {
+        for (int round = 0; round < ROUNDS_OF_REST; round++) {
             client.process().sleep(dice.millis(0, 16_000));
             writer.step();
             if (!awaitRest()) {
@@ -174,10 +163,7 @@ final class SourceReads {
         TableState before = cluster.oracle().state();
         Optional<Index> index =
                 before.indexes().values().stream().filter(Index::ready).findFirst();
-        if (before.header().dropped()
-                || index.isEmpty()
-                || source.history().getLast() == SourceSnapshot.NO_ID
-                || !Follower.isAtLevel4(before)) {
+        if (before.header().dropped() || index.isEmpty() || source.history().getLast() == SourceSnapshot.NO_ID) {
             return;
         }
         writer.amend();

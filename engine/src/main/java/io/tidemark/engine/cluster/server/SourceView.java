@@ -1,7 +1,6 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Moment;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
@@ -312,8 +311,7 @@ public final class SourceView {
         TableState known = table.known();
         if (!(known.following() instanceof Following following)
                 || following.position() == null
-                || Following.lacksDeletes(known)
-                || !Follower.isAtLevel4(known)) {
+                || Following.lacksDeletes(known)) {
             return;
         }
         if (overwrites == null) {
@@ -397,9 +395,7 @@ public final class SourceView {
     }
 
     private long awaitFollower() {
-        if (table.known().header().level() < FeatureLevel.declaredOn(GoOnCatchingUp.class)) {
-            return ask(new FollowCommand.CatchUp());
-        }
+
         GoOnCatchingUp wait = new GoOnCatchingUp(scheduler.uniqueName());
         long instant;
         do {
