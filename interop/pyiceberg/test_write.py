@@ -13,8 +13,8 @@ def rows(**values: int) -> pa.Table:
 
 
 class WriteTest(TableTest):
-    def test_an_append_upserts_and_is_read_back_at_once(self) -> None:
-        table = catalog().create_table(self.identifier, SCHEMA, properties={"tidemark.key": "id"})
+    def test_a_declared_upsert_is_read_back_at_once(self) -> None:
+        table = catalog(warehouse="upserts").create_table(self.identifier, SCHEMA, properties={"tidemark.key": "id"})
         table.append(rows(a=1, b=1))
         first = table.current_snapshot()
         table.append(rows(b=2, c=2))
@@ -22,6 +22,15 @@ class WriteTest(TableTest):
             self.assertCountEqual(rows_of(reader.scan()), rows(a=1, b=2, c=2).to_pylist())
             self.assertCountEqual(rows_of(reader.scan(snapshot_id=first.snapshot_id)), rows(a=1, b=1).to_pylist())
         self.assertCountEqual(self.own_rows(first.sequence_number), rows(a=1, b=1).to_pylist())
+
+    def test_any_other_append_replaces_no_row(self) -> None:
+        catalog().create_table(self.identifier, SCHEMA, properties={"tidemark.key": "id"}).append(rows(a=1))
+        for table in [self.load(), self.load(warehouse="writers")]:
+            with self.assertRaisesRegex(BadRequestError, "warehouse=upserts"):
+                table.append(rows(a=2, b=2))
+        self.assertEqual(self.own_rows(), rows(a=1).to_pylist())
+        self.load(warehouse="writers,upserts").append(rows(a=3))
+        self.assertEqual(self.own_rows(), rows(a=3).to_pylist())
 
     def test_writers_that_never_refresh_do_not_conflict_while_an_index_is_built(self) -> None:
         catalog().create_table(self.identifier, SCHEMA)

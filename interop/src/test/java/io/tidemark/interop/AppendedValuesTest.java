@@ -41,8 +41,6 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another writer's file is appended, and read with no plan between the reader and the table's copy of it. */
 @Tag("slow")
@@ -108,15 +106,10 @@ class AppendedValuesTest extends WithJavaCatalog {
     }
 
     /** A file with no field ids that lacks a middle column is written anew, with every column. */
-    @ParameterizedTest
-    @ValueSource(ints = {4, 5})
-    void aCopyWipesNoColumnThatOnlyItsOriginalLacks(int level) throws IOException {
-        try (TestCluster held = new TestCluster(
-                        folder,
-                        "level" + level,
-                        options -> options.servers(1).nodeArguments(List.of("--feature-level=" + level)));
-                RESTCatalog client = StockClients.connect(held.url(0), Map.of())) {
-            held.client
+    @Test
+    void aCopyWipesNoColumnThatOnlyItsOriginalLacks() throws IOException {
+        try (RESTCatalog client = StockClients.connect(cluster.url(0), Map.of("warehouse", "upserts"))) {
+            cluster.client
                     .createTable(
                             "t",
                             List.of(
@@ -138,7 +131,7 @@ class AppendedValuesTest extends WithJavaCatalog {
             assertThatThrownBy(() -> appendBesideAWholeFile.accept(1)).hasMessageContaining("lacks the columns [a]");
             appendBesideAWholeFile.accept(3);
             appendBesideAWholeFile.accept(3);
-            assertThat(held.scan("t"))
+            assertThat(cluster.scan("t"))
                     .map(Object::toString)
                     .containsExactlyInAnyOrder("[1, 7, 7]", "[2, 2, 2]", "[3, null, 3]");
         }

@@ -69,6 +69,7 @@ class JavaWriteTest extends WithJavaCatalog {
             Types.NestedField.optional(1, "id", Types.IntegerType.get()),
             Types.NestedField.optional(2, "v", Types.StringType.get()));
     private static final Map<String, String> KEYED = Map.of("tidemark.key", "id");
+    private static final Map<String, String> UPSERTS = Map.of("warehouse", "upserts");
 
     @Test
     void aCommitToAnOverloadedServerIsRepeatedAndLandsOnce() throws Exception {
@@ -127,7 +128,7 @@ class JavaWriteTest extends WithJavaCatalog {
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             List<? extends Future<?>> writers = IntStream.range(0, 8)
                     .mapToObj(writer -> threads.submit(() -> {
-                        try (RESTCatalog own = StockClients.connect(cluster.url(writer % 2), Map.of())) {
+                        try (RESTCatalog own = StockClients.connect(cluster.url(writer % 2), UPSERTS)) {
                             Table table = own.loadTable(name("busy"));
                             for (int id = writer + 1; building.get(); id += 8) {
                                 table.newAppend()
@@ -200,14 +201,11 @@ class JavaWriteTest extends WithJavaCatalog {
     @Test
     void anInsertAsTrinoMakesItIsRebasedAndMayBringStatistics() {
         Table table = create("trino", Map.of());
-        // A statement on the empty table counts as one that read it.
         table.newAppend().appendFile(file(table, 0, "first")).commit();
-        TableOperations operations = ((HasTableOperations) table).operations();
         Transaction insert = insertAsTrino(table);
         StatisticsFile statistics = insert.table().statisticsFiles().getFirst();
-        TableMetadata base = operations.current();
         table.newAppend().appendFile(file(table, 2, "other")).commit();
-        operations.commit(base, ((BaseTransaction) insert).currentMetadata());
+        insert.commitTransaction();
         table.updateStatistics().setStatistics(statistics).commit();
         assertThat(cluster.scan("trino")).hasSize(3);
     }
@@ -429,22 +427,15 @@ class JavaWriteTest extends WithJavaCatalog {
     void anAddedFileThatLacksAColumnWipesNoValue() throws IOException {
         Table table = create("partial", KEYED);
         table.newAppend().appendFile(file(table, 1, "kept")).commit();
-        assertThatThrownBy(
-                        () -> table.newAppend().appendFile(keyInLake(table, 1)).commit())
-                .isInstanceOf(BadRequestException.class)
-                .hasMessageContaining("[v]");
+        try (RESTCatalog upserts = StockClients.connect(cluster.url(0), UPSERTS)) {
+            Table upserted = upserts.loadTable(name("partial"));
+            assertThatThrownBy(() ->
+                            upserted.newAppend().appendFile(keyInLake(table, 1)).commit())
+                    .isInstanceOf(BadRequestException.class)
+                    .hasMessageContaining("[v]");
+        }
         table.newAppend().appendFile(keyInLake(table, 2)).commit();
         assertThat(cluster.scan("partial")).hasSize(2).contains(List.of("1", "kept"));
-    }
-
-    @Test
-    void anOwnerWhoRequiresAllColumnsHasAColumnOfNullsDoubted() throws IOException {
-        Table table = create("strict", KEYED);
-        table.newAppend().appendFile(file(table, 1, "kept")).commit();
-        cluster.client.table("strict").allowMissingColumns(false);
-        DataFile filled = StockClients.writeFile(
-                table, IcebergSchemas.columnsOf(table.schema()), List.<Object[]>of(new Object[] {1, null}));
-        assertThatThrownBy(() -> table.newAppend().appendFile(filled).commit()).hasMessageContaining("[v]");
     }
 
     private static DataFile keyInLake(Table table, int id) throws IOException {

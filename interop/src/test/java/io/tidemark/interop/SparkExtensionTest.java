@@ -226,7 +226,7 @@ class SparkExtensionTest {
         extended.sql("CACHE TABLE " + table);
         extended.sql("INSERT INTO manifests.default.cached VALUES (7, 'delivered')");
         for (int tries = 0; tries < 2; tries++) {
-            assertThatThrownBy(() -> extended.sql(merge.formatted(7))).hasMessageContaining("written one of its keys");
+            assertThatThrownBy(() -> extended.sql(merge.formatted(7))).hasMessageContaining("(id=7)");
         }
         extended.sql(merge.formatted(8));
         extended.sql(merge.formatted(7));
@@ -241,15 +241,13 @@ class SparkExtensionTest {
         extended.sql("INSERT OVERWRITE DIRECTORY '" + input + "' USING parquet SELECT 7L id, 'announced' status");
         String rival = "INSERT INTO manifests.default." + place + " VALUES (7, 'delivered')";
         assertThatThrownBy(() -> extended.sql("NEW KEYS %s %s %s %s".formatted(place, input, table, rival)))
-                .hasMessageContaining("written one of its keys");
+                .hasMessageContaining("(id=7)");
         assertThat(sorted(cluster.scan(place))).containsExactly("[1, old]", "[7, delivered]");
     }
 
     @Test
-    void aColumnThatAStatementLeavesOutIsNotWipedAndANullThatItNamesIs() {
+    void aColumnThatAStatementLeavesOutIsWipedOnlyByADeclaredUpsert() {
         String table = keyedTable("partial");
-        String restore = "INSERT INTO $t SELECT * FROM tidemark.default.`partial@%d`"
-                .formatted(cluster.client.table("partial").info().instant());
         Consumer<String> run = sql -> extended.sql(sql.replace("$t", table));
         String merge = "MERGE INTO $t USING (SELECT 1L k) ON id = -k WHEN NOT MATCHED ";
         for (String sql : List.of(
@@ -259,18 +257,12 @@ class SparkExtensionTest {
                 "WITH s AS (SELECT 1 id) INSERT INTO $t BY NAME SELECT * FROM s",
                 merge + "THEN INSERT (id) VALUES (k)",
                 merge + "AND k > 5 THEN INSERT (id) VALUES (5) WHEN NOT MATCHED THEN INSERT (id) VALUES (k)")) {
-            assertThatThrownBy(() -> run.accept(sql), sql).hasMessageContaining("lacks the columns [status]");
+            assertThatThrownBy(() -> run.accept(sql), sql).hasMessageContaining("warehouse=upserts");
         }
         run.accept("INSERT INTO $t (id) VALUES (2)");
-        for (String sql : List.of(
-                "INSERT INTO $t VALUES (1, NULL)",
-                "INSERT INTO $t SELECT 1L id, NULL status",
-                merge + "THEN INSERT (id, status) VALUES (k, NULL)")) {
-            assertThat(sorted(cluster.scan("partial"))).containsExactly("[1, old]", "[2, null]");
-            run.accept(sql);
-            assertThat(sorted(cluster.scan("partial"))).as(sql).containsExactly("[1, null]", "[2, null]");
-            run.accept(restore);
-        }
+        assertThat(sorted(cluster.scan("partial"))).containsExactly("[1, old]", "[2, null]");
+        run.accept("INSERT INTO upserts.default.partial (id) VALUES (1)");
+        assertThat(sorted(cluster.scan("partial"))).containsExactly("[1, null]", "[2, null]");
     }
 
     @ParameterizedTest
@@ -286,37 +278,8 @@ class SparkExtensionTest {
                 + " WHEN NOT MATCHED AND k = %d THEN INSERT (id) VALUES (k)"
                 + " WHEN NOT MATCHED THEN INSERT (id, status) VALUES (k, 'new')";
 
-        assertThatThrownBy(() -> extended.sql(merge.formatted(1))).hasMessageContaining("lacks the columns [status]");
+        assertThatThrownBy(() -> extended.sql(merge.formatted(1))).hasMessageContaining("warehouse=upserts");
         assertThat(sorted(cluster.scan(name))).containsExactly("[1, old]");
-
-        extended.sql(merge.formatted(2));
-        assertThat(sorted(cluster.scan(name))).containsExactly("[1, new]", "[2, null]");
-    }
-
-    @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            value = {"in_struct | %s", "in_list | array(%s)", "in_map | map(1, %s)"})
-    void aNestedFieldThatAMergeFillsIsNotWiped(String name, String around) {
-        String table = "tidemark.default." + name;
-        extended.sql(
-                "CREATE TABLE manifests.default." + name + " TBLPROPERTIES ('tidemark.key' = 'id') AS SELECT 1L id, "
-                        + around.formatted("named_struct('town', 'London', 'postcode', 'N1')") + " home");
-        String merge = "MERGE WITH SCHEMA EVOLUTION INTO " + table + " t USING (SELECT %dL id, " + around
-                + " home) s ON t.id = -s.id WHEN NOT MATCHED THEN INSERT *";
-        String town = "named_struct('town', 'Leeds')";
-        extended.sql("SET spark.sql.mergeNestedTypeCoercion.enabled = true");
-        try {
-            assertThatThrownBy(() -> extended.sql(merge.formatted(1, town)))
-                    .hasMessageMatching("(?s).*lacks the columns \\[home.*postcode].*");
-            extended.sql(merge.formatted(2, town));
-            assertThat(cluster.scan(name)).hasSize(2).asString().contains("N1");
-
-            extended.sql(merge.formatted(1, "named_struct('town', 'Leeds', 'postcode', CAST(NULL AS STRING))"));
-            assertThat(cluster.scan(name)).hasSize(2).asString().doesNotContain("N1");
-        } finally {
-            extended.sql("RESET spark.sql.mergeNestedTypeCoercion.enabled");
-        }
     }
 
     private static String keyedTable(String name) {

@@ -70,7 +70,8 @@ class SparkTest {
                 .instantOrThrow();
 
         spark.sql(
-                "INSERT INTO default.shipments SELECT /*+ COALESCE(1) */ * FROM VALUES ('s7', 'NEW', 70), ('s8', 'NEW', 80)");
+                "INSERT INTO upserts.default.shipments SELECT /*+ COALESCE(1) */ * FROM VALUES ('s7', 'NEW', 70), ('s8', 'NEW', 80)");
+        spark.sql("REFRESH TABLE default.shipments");
         assertPlanned(query, 1, List.of(List.of("s7", "NEW", "70")));
         table.writer()
                 .delete("delete-2", List.<Object[]>of(new Object[] {"s9"}))
@@ -143,7 +144,7 @@ class SparkTest {
         spark.sql(
                 "CREATE TABLE default.odd (`order id` int, `unit-price` int, at struct<`1st`: int>) TBLPROPERTIES ('tidemark.key' = 'order id')");
         spark.sql("INSERT INTO default.odd VALUES (1, 5, named_struct('1st', 7))");
-        spark.sql("INSERT INTO default.odd VALUES (1, 6, named_struct('1st', 8))");
+        spark.sql("INSERT INTO upserts.default.odd VALUES (1, 6, named_struct('1st', 8))");
         for (int compactions = 0; compactions < 2; compactions++) {
             assertThat(cluster.scan("odd")).map(row -> row.get(1)).containsExactly("6");
             spark.sql("REFRESH TABLE default.odd");

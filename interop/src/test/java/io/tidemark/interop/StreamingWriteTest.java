@@ -191,6 +191,30 @@ class StreamingWriteTest extends WithJavaCatalog {
     }
 
     @Test
+    void onlyEqualityDeletesDeclareUpsertsAndOnlyDeletesByPositionOrderAKeysRows() throws IOException {
+        Table table = create(Map.of("tidemark.key", "id"));
+        append(table, 1).commit();
+        DataFile twice = file(table, "new", 1, 1);
+        DataFile unordered = file(table, "new", 1, 1);
+
+        assertThatThrownBy(append(table, 1).set("flink.job-id", "a")::commit).hasMessageContaining("warehouse=upserts");
+        assertThatThrownBy(delta(table).addRows(twice).addDeletes(positions(table, twice, 0))::commit)
+                .hasMessageContaining("warehouse=upserts");
+        assertThatThrownBy(delta(table).addRows(unordered).addDeletes(keys(table, 1, 1))::commit)
+                .hasMessageContaining("more than once");
+        assertThat(cluster.scan(name)).containsExactly(List.of("1", "v"));
+    }
+
+    @Test
+    void aJobThatAppendsNewKeysConflictsWithItsTwin() {
+        create(Map.of("tidemark.key", "id"));
+        Runnable first = staged(work -> append(work, 1).set("flink.job-id", "a").commit());
+        Runnable twin = staged(work -> append(work, 1).set("flink.job-id", "a").commit());
+        first.run();
+        assertThatThrownBy(twin::run).isInstanceOf(CommitFailedException.class).hasMessageContaining("same job");
+    }
+
+    @Test
     void upsertsNeedAKey() throws IOException {
         Table table = create(Map.of());
         RowDelta upsert = delta(table).addRows(file(table, "new", 1)).addDeletes(keys(table, 1, 1));

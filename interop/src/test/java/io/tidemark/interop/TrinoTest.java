@@ -81,11 +81,11 @@ class TrinoTest {
                         "own",
                                 Trino.stock(Trino.restCatalog(
                                         cluster.url(0) + "/iceberg", "iceberg.rest-catalog.warehouse=manifests")),
-                        "guarded",
+                        "upserts",
                                 Trino.indexed(
                                         Trino.restCatalog(
                                                 cluster.url(0) + "/iceberg",
-                                                "iceberg.rest-catalog.warehouse=manifests"),
+                                                "iceberg.rest-catalog.warehouse=manifests,upserts"),
                                         cluster.nodes.serverUrls()),
                         "metastore",
                                 Trino.indexed(
@@ -329,18 +329,6 @@ class TrinoTest {
     }
 
     @Test
-    void aStatementReportsWhatAnIndexGaveItOfTheTableThatItWrites() {
-        create("reread", 2, "region");
-        follow("reread");
-        long before = catalog.reportedScans();
-
-        rows("INSERT INTO $T SELECT * FROM $T WHERE id = 5", "indexed.db.reread");
-
-        assertThat(trino.lastInput().rows()).isOne();
-        await().atMost(Duration.ofSeconds(30)).until(() -> catalog.reportedScans() > before);
-    }
-
-    @Test
     void aTableIsCreatedInTidemarksCatalogWholeOrNotAtAll() {
         trino.sql("CREATE TABLE own.default.made (id bigint, postcode varchar)");
         trino.sql("INSERT INTO own.default.made VALUES (1, 'N1')");
@@ -357,46 +345,23 @@ class TrinoTest {
         assertThat(trino.sql("SELECT * FROM own.default.copied").rows()).containsExactly(List.of("1", "N1"));
     }
 
-    /** The catalog writes a file with UUIDs anew. */
-    @ParameterizedTest
-    @CsvSource({"string, VARCHAR", "uuid, UUID"})
-    void aColumnThatAnInsertLeavesOutIsNotWipedAndANullThatItNamesIs(String type, String typeInSql) {
-        String name = "partial_" + type;
+    @Test
+    void anInsertReplacesRowsOnlyAsADeclaredUpsertOfDistinctKeys() {
         cluster.client.createTable(
-                name,
-                List.of(
-                        new ColumnDefinition("id", "long", true),
-                        new ColumnDefinition("status", "string", false),
-                        new ColumnDefinition("tag", type, false)),
+                "keyed",
+                List.of(new ColumnDefinition("id", "long", true), new ColumnDefinition("status", "string", false)),
                 List.of("id"),
                 null);
-        String table = "guarded.default." + name;
-        String uuid = "f0000000-0000-0000-0000-000000000001";
-        String tag = typeInSql + " '" + uuid + "'";
-        rows("INSERT INTO $T VALUES (1, 'old', NULL)", table);
+        trino.sql("INSERT INTO own.default.keyed VALUES (1, 'old')");
 
-        assertThatThrownBy(() -> rows("INSERT INTO $T (id, tag) VALUES (1, " + tag + ")", table))
-                .hasMessageContaining("lacks the columns [status]");
-        assertThatThrownBy(() -> rows("INSERT INTO $T (status) VALUES ('new')", table))
-                .hasMessageContaining("NOT NULL column: id");
-        rows("INSERT INTO $T (tag, id) VALUES (" + tag + ", 2)", table);
-        assertThat(rows("SELECT id, status FROM $T", table)).hasToString("[[1, old], [2, null]]");
+        assertThatThrownBy(() -> trino.sql("INSERT INTO own.default.keyed (id) VALUES (1)"))
+                .hasMessageContaining("warehouse=upserts");
+        assertThatThrownBy(() -> trino.sql("INSERT INTO upserts.default.keyed VALUES (1, 'a'), (1, 'b')"))
+                .hasMessageContaining("more than once");
+        assertThat(cluster.scan("keyed")).containsExactly(List.of("1", "old"));
 
-        rows("INSERT INTO $T (id, status) VALUES (1, NULL)", table);
-        assertThat(cluster.scan(name))
-                .map(Object::toString)
-                .containsExactlyInAnyOrder("[1, null, null]", "[2, null, " + uuid + "]");
-    }
-
-    @Test
-    void anInsertMayLeaveOutTheSortColumnOfACopyThatKeptTheKeyProperty() {
-        trino.sql("CREATE TABLE stock.db.sorted_copy (id bigint, n bigint) WITH (sorted_by = ARRAY['n'])");
-        writers.loadTable(TableIdentifier.of("db", "sorted_copy"))
-                .updateProperties()
-                .set("tidemark.key", "id")
-                .commit();
-        rows("INSERT INTO $T (id) VALUES (1)", "indexed.db.sorted_copy");
-        assertThat(rows("SELECT * FROM $T", "stock.db.sorted_copy")).hasToString("[[1, null]]");
+        trino.sql("INSERT INTO upserts.default.keyed VALUES (1, 'new')");
+        assertThat(cluster.scan("keyed")).containsExactly(List.of("1", "new"));
     }
 
     @Test

@@ -64,6 +64,7 @@ import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each request takes exactly one step of simulated time and nothing else takes any, so steps count round trips in turn. */
@@ -146,16 +147,18 @@ class CommitBudgetTest {
         });
     }
 
-    @Test
-    void anIcebergAppendAlsoReadsItsManifestsAndCopiesItsFileWithinTheStore() {
+    /** Unless it is an upsert, it also reads its keys again, and the footer and keys of the table's one file. */
+    @ParameterizedTest
+    @CsvSource({"true, 12", "false, 15"})
+    void anIcebergAppendAlsoReadsItsManifestsAndCopiesItsFileWithinTheStore(boolean upserts, int mostTrips) {
         onATable(server -> {
             JsonNode append = appendTo(server.table("t"));
-            Sender sender = new Sender(Caller.PRESENT, Cookies.of(Map.of()), true, true, false, 0);
+            Sender sender = new Sender(Caller.PRESENT, Cookies.of(Map.of()), true, upserts, false);
 
             long trips = roundTrips(() -> new TableCommitter(node, server, policy).commit("t", append, sender));
 
             assertThat(server.table("t").files().live().rows()).isEqualTo(9001);
-            assertThat(trips).isLessThanOrEqualTo(12);
+            assertThat(trips).isLessThanOrEqualTo(mostTrips);
             assertThat(dataBytesRead)
                     .isBetween(1L, server.table("t").files().live().bytes() / 100);
         });

@@ -1,7 +1,6 @@
 package io.tidemark.spark;
 
 import java.util.List;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.And;
@@ -21,14 +20,6 @@ final class Scala {
 
     static <T> Seq<T> seq(List<T> values) {
         return CollectionConverters.asScala(values).toSeq();
-    }
-
-    static <K, V> Map<K, V> map(scala.collection.Map<K, V> entries) {
-        return CollectionConverters.asJava(entries);
-    }
-
-    static <K, V> scala.collection.immutable.Map<K, V> immutableMap(Map<K, V> entries) {
-        return scala.collection.immutable.Map.from(CollectionConverters.asScala(entries));
     }
 
     /** The expression and all below it. */

@@ -54,7 +54,7 @@ final class Statement {
     }
 
     /** The executions within which this thread plans. */
-    static Stream<QueryExecution> enclosing() {
+    private static Stream<QueryExecution> enclosing() {
         return Stream.of(SQLExecution.EXECUTION_ID_KEY(), SQLExecution.EXECUTION_ROOT_ID_KEY())
                 .map(SparkSession.active().sparkContext()::getLocalProperty)
                 .filter(Objects::nonNull)

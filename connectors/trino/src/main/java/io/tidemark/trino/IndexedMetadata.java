@@ -8,56 +8,39 @@ import io.trino.plugin.iceberg.IcebergColumnHandle;
 import io.trino.plugin.iceberg.IcebergMetadata;
 import io.trino.plugin.iceberg.IcebergTableHandle;
 import io.trino.plugin.iceberg.IcebergTableName;
-import io.trino.plugin.iceberg.IcebergWritableTableHandle;
 import io.trino.plugin.iceberg.LoadedTables;
 import io.trino.spi.classloader.ThreadContextClassLoader;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorAnalyzeMetadata;
-import io.trino.spi.connector.ConnectorInsertTableHandle;
-import io.trino.spi.connector.ConnectorMergeTableHandle;
 import io.trino.spi.connector.ConnectorMetadata;
 import io.trino.spi.connector.ConnectorPartitioningHandle;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTableHandle;
-import io.trino.spi.connector.ConnectorTableLayout;
 import io.trino.spi.connector.ConnectorTableMetadata;
 import io.trino.spi.connector.Constraint;
 import io.trino.spi.connector.ConstraintApplicationResult;
 import io.trino.spi.connector.LimitApplicationResult;
 import io.trino.spi.connector.ProjectionApplicationResult;
-import io.trino.spi.connector.RetryMode;
-import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.expression.ConnectorExpression;
 import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.session.PropertyMetadata;
 import io.trino.spi.statistics.TableStatisticsMetadata;
 import io.trino.spi.type.UuidType;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.TableScan;
-import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
 
-/** Notes a table's indexes in each handle that the optimizer derives. Iceberg's answers are otherwise unchanged, except for {@link PartialInserts}. */
+/** Notes a table's indexes in each handle that the optimizer derives. Iceberg's answers are otherwise unchanged. */
 final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
     static final PropertyMetadata<Boolean> USE_INDEXES = PropertyMetadata.booleanProperty(
             "use_indexes", "Ask Tidemark for the rows of selective scans", true, false);
 
     private final IcebergMetadata transaction;
     private final PlanClient client;
-    /** By table and snapshot, a scan of no rows for each one that an index may serve. */
-    private final Map<Map.Entry<SchemaTableName, Long>, TableScan> reads = new ConcurrentHashMap<>();
-
-    /** Trino asks about missing columns with no table, but only after it has asked for its target's layout. */
-    private volatile Optional<SchemaTableName> targetOfPartialInserts = Optional.empty();
 
     IndexedMetadata(ConnectorMetadata iceberg, IcebergMetadata transaction, PlanClient client) {
         super(iceberg, TidemarkConnector.LOADER);
@@ -116,27 +99,9 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
     }
 
     @Override
-    public Optional<ConnectorTableLayout> getInsertLayout(ConnectorSession session, ConnectorTableHandle table) {
-        Optional<ConnectorTableLayout> layout = super.getInsertLayout(session, table);
-        targetOfPartialInserts = Optional.of((IcebergTableHandle) table)
-                .filter(target -> layout.isEmpty()
-                        && PartialInserts.suit(target, () -> LoadedTables.of(transaction, session, target)))
-                .map(IcebergTableHandle::getSchemaTableName);
-        return layout;
-    }
-
-    @Override
-    public boolean supportsMissingColumnsOnInsert() {
-        return targetOfPartialInserts.isPresent();
-    }
-
-    @Override
     public TableStatisticsMetadata getStatisticsCollectionMetadataForWrite(
             ConnectorSession session, ConnectorTableMetadata table, boolean replace) {
-        // Trino fails on statistics of a missing column, and Tidemark's catalog keeps none.
-        return targetOfPartialInserts.equals(Optional.of(table.getTable()))
-                ? TableStatisticsMetadata.empty()
-                : DistinctValuesSketch.usedIn(super.getStatisticsCollectionMetadataForWrite(session, table, replace));
+        return DistinctValuesSketch.usedIn(super.getStatisticsCollectionMetadataForWrite(session, table, replace));
     }
 
     @Override
@@ -145,40 +110,6 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
         ConnectorAnalyzeMetadata stock = super.getStatisticsCollectionMetadata(session, table, properties);
         return new ConnectorAnalyzeMetadata(
                 stock.getTableHandle(), DistinctValuesSketch.usedIn(stock.getStatisticsMetadata()));
-    }
-
-    @Override
-    public ConnectorInsertTableHandle beginInsert(
-            ConnectorSession session, ConnectorTableHandle table, List<ColumnHandle> columns, RetryMode retries) {
-        ConnectorInsertTableHandle begun = super.beginInsert(session, table, columns, retries);
-        reportReadsOf(table);
-        return targetOfPartialInserts.isPresent()
-                ? PartialInserts.narrowed((IcebergWritableTableHandle) begun, columns)
-                : begun;
-    }
-
-    @Override
-    public ConnectorMergeTableHandle beginMerge(
-            ConnectorSession session,
-            ConnectorTableHandle table,
-            Map<Integer, Collection<ColumnHandle>> updated,
-            RetryMode retries) {
-        ConnectorMergeTableHandle begun = super.beginMerge(session, table, updated, retries);
-        reportReadsOf(table);
-        return begun;
-    }
-
-    /** Tidemark's catalog judges a write by the scans after its beginning, and Iceberg makes none for rows from an index. */
-    private void reportReadsOf(ConnectorTableHandle written) {
-        reads.forEach((read, scan) -> {
-            if (read.getKey().equals(((IcebergTableHandle) written).getSchemaTableName())) {
-                try (var _ = new ThreadContextClassLoader(TidemarkConnector.LOADER)) {
-                    scan.planFiles().close();
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-            }
-        });
     }
 
     private ConnectorTableHandle indexed(
@@ -224,11 +155,6 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
             }
             Source source = Source.iceberg(uuid, table.location());
             Indexes indexes = withoutDefaults(client.indexes(source), table);
-            if (!indexes.list().isEmpty()) {
-                reads.computeIfAbsent(
-                        Map.entry(handle.getSchemaTableName(), snapshot.snapshotId()),
-                        read -> table.newScan().useSnapshot(read.getValue()).filter(Expressions.alwaysFalse()));
-            }
             return indexes.list().isEmpty()
                     ? new Prospect.None(indexes.reason())
                     : new Prospect.Indexed(

@@ -7,7 +7,6 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.OfferedPart;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.UploadName;
-import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
 import io.tidemark.store.Slice;
@@ -19,6 +18,7 @@ import io.tidemark.timeline.state.VectorRef;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param partsAfter how many of the commit's last parts go after the files. None of them is empty.
  * @param keysUnwrittenSince if set, the commit is refused when one after this instant may have written one of its keys
  * @param leftOut the ids of fields whose nulls in these files are fillers
+ * @param keysAreNew its server has found no live row of these keys, so the commit can wipe no value
  */
 public record CatalogFiles(
         String tableId,
@@ -38,13 +39,10 @@ public record CatalogFiles(
         @Nullable Deleted deleted,
         SnapshotTerms terms,
         int partsAfter,
-        @Since(SnapshotTerms.LEVEL_OF_KEY_CHECKS) @Nullable Long keysUnwrittenSince,
-        @Since(ReplacedValues.LEVEL_OF_THE_GUARD) @Nullable List<Integer> leftOut) {
-
-    /** Whether the sequencer can judge {@code keysUnwrittenSince} now. */
-    public static boolean canCheckKeysIn(TableState table) {
-        return table.header().level() >= SnapshotTerms.LEVEL_OF_KEY_CHECKS;
-    }
+        @Nullable Long keysUnwrittenSince,
+        @Nullable List<Integer> leftOut,
+        @Since(CatalogFiles.LEVEL_OF_NEW_KEYS) boolean keysAreNew) {
+    static final int LEVEL_OF_NEW_KEYS = 6;
 
     public CatalogFiles(String tableId, List<ParquetSource> sources, @Nullable Deleted deleted, SnapshotTerms terms) {
         this(tableId, sources, deleted, terms, 0, null);
@@ -57,23 +55,30 @@ public record CatalogFiles(
             SnapshotTerms terms,
             int partsAfter,
             @Nullable Long keysUnwrittenSince) {
-        this(tableId, sources, deleted, terms, partsAfter, keysUnwrittenSince, null);
+        this(tableId, sources, deleted, terms, partsAfter, keysUnwrittenSince, null, false);
     }
 
-    /** The same files if the table's sequencer may be too old to judge that. */
+    /** For files that have passed {@link LiveKeys} in that state. */
+    public CatalogFiles withKeysNewIn(TableState table) {
+        // Such terms rule out every later write themselves.
+        Long since = terms.unchangedSince() == null ? table.instant() : null;
+        boolean understood = table.header().level() >= LEVEL_OF_NEW_KEYS;
+        return new CatalogFiles(tableId, sources, deleted, terms, partsAfter, since, null, understood);
+    }
+
+    /** For files that may replace rows. A sequencer of 0.5.0 must be told of the table's own doubts too. */
     public CatalogFiles leavingOut(TableHeader table, List<Integer> fields) {
-        return fields.isEmpty() || table.level() < ReplacedValues.LEVEL_OF_THE_GUARD
+        List<Integer> doubted = Fillers.fieldsOf(table, fields);
+        return doubted.isEmpty()
                 ? this
-                : new CatalogFiles(tableId, sources, deleted, terms, partsAfter, keysUnwrittenSince, fields);
+                : new CatalogFiles(tableId, sources, deleted, terms, partsAfter, keysUnwrittenSince, doubted, false);
     }
 
-    List<Integer> leftOutOf(Schema schema) {
-        return leftOut == null
+    /** The ids of the fields whose nulls may be fillers. An import has no snapshot of a client's, and no fillers. */
+    List<Integer> fillersIn(TableHeader table) {
+        return terms.id() == 0 || keysAreNew
                 ? List.of()
-                : schema.columns().stream()
-                        .flatMap(OpenFields::idsIn)
-                        .filter(leftOut::contains)
-                        .toList();
+                : Fillers.fieldsOf(table, Objects.requireNonNullElse(leftOut, List.of()));
     }
 
     /** @param vectors by place in {@code sources}, all in objects of the upload */

@@ -1,7 +1,6 @@
 package io.tidemark.engine.commit;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Since;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CommitCopies;
@@ -9,6 +8,7 @@ import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.engine.receipts.TakenFiles;
+import io.tidemark.engine.settling.KeyIndexing;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.health.RetiredStores;
@@ -40,7 +40,7 @@ public record Commit(
         boolean upsert,
         @Nullable CatalogFiles catalog,
         boolean imports,
-        @Since(CommitCopies.FEATURE_LEVEL) CommitCopies.@Nullable Awaited awaited)
+        CommitCopies.@Nullable Awaited awaited)
         implements Command {
     /** Beside other commits, reading the keys of a large file may take a second. */
     private static final int MOST_LARGE_FILES = 64;
@@ -162,6 +162,9 @@ public record Commit(
             Outcome outcome = new StagedCommit(term, committed, guard, retired).record();
             if (outcome.recorded()) {
                 ifRecorded.run();
+                if (catalog != null && catalog.keysAreNew()) {
+                    new KeyIndexing(term, leader.builds()).beginForAppends();
+                }
             }
             return outcome.instant();
         } catch (TidemarkException e) {

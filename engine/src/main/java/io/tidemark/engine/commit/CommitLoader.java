@@ -7,13 +7,10 @@ import io.tidemark.engine.cleanup.FileVersion;
 import io.tidemark.engine.cleanup.ReleasedFiles;
 import io.tidemark.engine.columns.DurationUnits;
 import io.tidemark.engine.columns.EpochNumbers;
-import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
-import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.OfferedPart;
-import io.tidemark.format.part.Part;
 import io.tidemark.format.part.PartLoader;
 import io.tidemark.format.part.PartToken;
 import io.tidemark.format.part.TableSpec;
@@ -110,16 +107,6 @@ final class CommitLoader {
         return new Ledger.Claim(commit.requestId(), uploads, files);
     }
 
-    private void requireLevelFor(Part part) {
-        if (part.keys() instanceof KeysRef keys
-                && keys.digested()
-                && leader.term().state().header().level() < KeysRef.LEVEL_OF_DIGESTED_UPLOADS) {
-            throw ErrorCode.TOO_LARGE.error(
-                    "Cannot delete neighbouring keys that have over 16 MiB together below feature level "
-                            + KeysRef.LEVEL_OF_DIGESTED_UPLOADS + ". Delete fewer at a time, or finish the upgrade.");
-        }
-    }
-
     Loaded load() {
         // Fails early what the lock would refuse, before any file is read.
         leader.term().state().ledger().judge(claim());
@@ -144,19 +131,19 @@ final class CommitLoader {
             return loader.loadOffer(table, token);
         }));
         parts.removeIf(offer -> offer.part().data() == null && offer.part().keys() == null);
-        parts.forEach(offer -> requireLevelFor(offer.part()));
         FileParts fileParts = new FileParts(leader, store, table, upload);
         List<ParquetSource> sources = catalog == null ? fileParts.inspect(files) : catalog.sources();
         if (imports) {
             noteEmptyFiles(sources);
         }
         boolean needsKeys = table.schema().keyed() && !firstImport;
-        parts.addAll(needsKeys ? fileParts.withKeys(sources, nullsMayBeFillers()) : fileParts.withoutKeys(sources));
+        parts.addAll(needsKeys ? fileParts.withKeys(sources) : fileParts.withoutKeys(sources));
         scheduler.await(stored);
         claims.forEach(scheduler::await);
         if (catalog != null) {
             catalog.putInOrder(parts);
-            new Fillers(node, leader.term().state().header(), catalog.leftOutOf(table.schema())).noteIn(parts);
+            TableHeader header = leader.term().state().header();
+            new Fillers(node, header, catalog.fillersIn(header)).noteIn(parts);
         }
         SnapshotTerms terms = withUnitsOf(parts, catalog == null ? SnapshotTerms.NONE : catalog.terms());
         new EpochNumbers(node, leader.term().state())
@@ -174,19 +161,7 @@ final class CommitLoader {
                         : catalog.deleted().vectors(),
                 terms,
                 !imports);
-        return new Loaded(
-                change,
-                new WipeGuard(leader, parts, table.schema(), catalog == null ? null : catalog.keysUnwrittenSince()));
-    }
-
-    /**
-     * An Iceberg client fills the columns that its user left out with nulls, which look like nulls that were meant. Only the
-     * table's owner can have them doubted.
-     */
-    private boolean nullsMayBeFillers() {
-        return catalog != null
-                && catalog.terms().id() != 0
-                && InputProperties.isStrict(leader.term().state());
+        return new Loaded(change, new WipeGuard(leader, parts, table.schema(), catalog));
     }
 
     /**
@@ -209,11 +184,9 @@ final class CommitLoader {
         return claims;
     }
 
-    /** Below that level the units were recorded at the upload. */
     private SnapshotTerms withUnitsOf(List<OfferedPart> parts, SnapshotTerms terms) {
         TableHeader header = leader.term().state().header();
-        if (header.level() < PropertyChanges.FEATURE_LEVEL
-                || parts.stream().allMatch(part -> part.omissions().units().isEmpty())) {
+        if (parts.stream().allMatch(part -> part.omissions().units().isEmpty())) {
             return terms;
         }
         PropertyChanges ofFiles = Objects.requireNonNullElse(terms.properties(), PropertyChanges.of(header, Map.of()));

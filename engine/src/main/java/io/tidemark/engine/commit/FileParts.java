@@ -23,7 +23,6 @@ import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.schema.Types;
 import io.tidemark.format.tail.ComingPart;
 import io.tidemark.format.tail.KeySetBuilder;
 import io.tidemark.store.Locations;
@@ -34,7 +33,6 @@ import io.tidemark.store.WholeObjects;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Makes parts of files that others wrote, from their footers and keys. It takes one step for each file, so a large
@@ -89,13 +87,12 @@ final class FileParts {
                 .toList();
     }
 
-    /** @param nullsMayBeFillers whether a field with nothing but nulls counts as left out */
-    List<OfferedPart> withKeys(List<ParquetSource> sources, boolean nullsMayBeFillers) {
+    List<OfferedPart> withKeys(List<ParquetSource> sources) {
         Commit.requireFewEnoughToUpsert(sources);
-        return node.scheduler().map(sources, PARALLEL_KEY_READS, source -> offer(source, nullsMayBeFillers));
+        return node.scheduler().map(sources, PARALLEL_KEY_READS, this::offer);
     }
 
-    private OfferedPart offer(ParquetSource source, boolean nullsMayBeFillers) {
+    private OfferedPart offer(ParquetSource source) {
         node.scheduler().betweenSteps();
         List<Column> columns = table.schema().columns();
         ParquetReader file;
@@ -104,22 +101,13 @@ final class FileParts {
             file = parquet.open(source);
             // A path that gives null has said so.
             Set<Integer> inPath = PathValues.of(source.location()).columnsIn(table.schema());
-            lacking = (nullsMayBeFillers
-                            ? unfilled(columns, parquet.filledFields(source, columns))
-                            : file.lacking(columns).stream())
+            lacking = file.lacking(columns).stream()
                     .filter(field -> !inPath.contains(field.id()))
                     .toList();
         } catch (DamagedObjectException unreadable) {
             throw invalid(unreadable);
         }
         return OfferedPart.lacking(new Part(source, storeKeys(source, file), Map.of()), lacking);
-    }
-
-    private static Stream<Column> unfilled(List<Column> fields, Set<Integer> filled) {
-        return fields.stream()
-                .flatMap(field -> OpenFields.idsIn(field).noneMatch(filled::contains)
-                        ? Stream.of(field)
-                        : unfilled(Types.children(field.type()), filled));
     }
 
     private ParquetSource inspect(String file) {

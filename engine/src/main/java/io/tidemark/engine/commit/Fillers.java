@@ -8,6 +8,7 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.OfferedPart;
 import io.tidemark.format.part.Omissions;
 import io.tidemark.format.schema.Column;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableHeader;
 import java.util.BitSet;
 import java.util.List;
@@ -16,12 +17,27 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Nulls that an engine wrote where its statement named no value.
+ * Nulls in an Iceberg commit that may stand where its writer named no value.
  *
- * @param fields the ids of those, at any depth, in which any null may be one. Other clauses of the statement may have given them values.
+ * @param fields the ids of those, at any depth, in which any null may be one. Other rows may have values there.
  */
 record Fillers(Storage node, TableHeader table, List<Integer> fields) {
     private static final int PARALLEL_FILES = 8;
+
+    /**
+     * An Iceberg client fills what its user left out with nulls, which look like nulls that were meant. If the table's owner
+     * refuses missing columns, each of them is doubted, whatever the other rows have.
+     *
+     * @param known the ids of fields that are known to have been filled
+     */
+    static List<Integer> fieldsOf(TableHeader table, List<Integer> known) {
+        boolean strict = HeaderNote.EXPECTS_COLUMNS_OF_PROGRAMS.in(table).orElse(false);
+        return table.schema().columns().stream()
+                .filter(column -> table.schema().keyed() && (column.type().nested() || !column.required()))
+                .flatMap(OpenFields::idsIn)
+                .filter(id -> strict || known.contains(id))
+                .toList();
+    }
 
     /** Adds them to what the parts' rows leave out. */
     void noteIn(List<OfferedPart> parts) {

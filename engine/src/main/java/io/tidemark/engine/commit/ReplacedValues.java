@@ -5,12 +5,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Storage;
-import io.tidemark.engine.lookup.Answer;
-import io.tidemark.engine.lookup.Condition;
-import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
-import io.tidemark.format.key.KeyEncoder;
-import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.OfferedPart;
@@ -23,18 +18,14 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.text.InputRules;
 import io.tidemark.timeline.change.ColumnAdded;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,8 +35,6 @@ public record ReplacedValues(TableState table, TableReader reader) {
     /** From this level on, every sequencer has a {@link WipeGuard}. */
     public static final int LEVEL_OF_THE_GUARD = 5;
 
-    private static final long KEY_BYTES_PER_LOOKUP = 4 << 20;
-    private static final int BYTES_PER_KEY = 100;
     private static final long BYTES_PER_ID = 24;
     private static final int FILES_PER_STEP = 4096;
     private static final long MOST_SCANNED_ROWS = 100_000_000;
@@ -67,33 +56,6 @@ public record ReplacedValues(TableState table, TableReader reader) {
                 .toList();
         parts.forEach(part -> part.omissions().addToAllRows(leftOut));
         requireNoneLostBy(parts);
-    }
-
-    /** Stands in for a sequencer of an earlier release. Files that are only named may lack any column. */
-    public void requireNoneLostByAddedFiles(List<ParquetSource> files) {
-        requireNoneLostByAddedFiles(files, List.of());
-    }
-
-    /** @param leftOut the ids of fields whose nulls in these files are fillers */
-    public void requireNoneLostByAddedFiles(List<ParquetSource> files, List<Integer> leftOut) {
-        if (table.header().level() < LEVEL_OF_THE_GUARD
-                && table.schema().keyed()
-                && table.files().live().rows() > 0) {
-            Storage node = reader.context();
-            List<OfferedPart> parts = node.scheduler()
-                    .map(
-                            files.stream()
-                                    .filter(file -> file.outsideStore() || !leftOut.isEmpty())
-                                    .toList(),
-                            PARALLEL_FOOTERS,
-                            file -> OfferedPart.lacking(
-                                    new Part(file, null, Map.of()),
-                                    node.parquet()
-                                            .open(file)
-                                            .lacking(table.schema().columns())));
-            new Fillers(node, table.header(), leftOut).noteIn(parts);
-            requireNoneLostBy(parts);
-        }
     }
 
     public void requireNoneLostBy(List<OfferedPart> parts) {
@@ -118,10 +80,7 @@ public record ReplacedValues(TableState table, TableReader reader) {
             return;
         }
         try {
-            table.indexes().values().stream()
-                    .filter(one -> one.ready() && one.spec().terms().identifyRowsOf(table.schema()))
-                    .findFirst()
-                    .ifPresentOrElse(index -> lookUp(index, open), () -> scan(open));
+            KeyLookups.in(table, reader).ifPresentOrElse(index -> lookUp(index, open), () -> scan(open));
         } catch (TidemarkException e) {
             // From a write, any other code would mean that it cannot be repeated.
             throw e.code() == ErrorCode.INVALID || e.code() == ErrorCode.UNAVAILABLE ? e : unchecked(e);
@@ -135,40 +94,11 @@ public record ReplacedValues(TableState table, TableReader reader) {
                 cause);
     }
 
-    private void lookUp(Index index, OpenFields open) {
-        List<Integer> key = table.schema().key();
-        List<Column> indexed = index.spec().terms().values();
-        KeyEncoder encoder = new KeyEncoder(indexed);
-        NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-        long[] bytes = {0};
-        open.forEachOpenKey(values -> {
-            byte[] encoded = encoder.encode(indexed.stream()
-                    .map(column -> values[key.indexOf(column.id())])
-                    .toArray());
-            keys.add(encoded);
-            bytes[0] += encoded.length + BYTES_PER_KEY;
-            if (bytes[0] > KEY_BYTES_PER_LOOKUP) {
-                lookUp(index, keys, open);
-                keys.clear();
-                bytes[0] = 0;
-            }
-        });
-        if (!keys.isEmpty()) {
-            lookUp(index, keys, open);
-        }
-    }
-
-    private void lookUp(Index index, NavigableSet<byte[]> keys, OpenFields open) {
-        List<Column> key = table.schema().keyColumns();
-        List<Column> read =
-                Stream.concat(key.stream(), open.columns().stream()).distinct().toList();
-        ReadOptions options =
-                ReadOptions.LATEST.withColumns(read.stream().map(Column::name).toList());
-        Condition replaced =
-                new Condition.Encoded(keys.stream().map(KeyRange::exactly).toList());
-        try (Answer rows = reader.lookup(index.name(), _ -> replaced, options)) {
-            open.requireNoneIn(read, rows);
-        }
+    private static void lookUp(KeyLookups index, OpenFields open) {
+        List<Column> read = Stream.concat(index.table().schema().keyColumns().stream(), open.columns().stream())
+                .distinct()
+                .toList();
+        index.lookUp(open::forEachOpenKey, read, rows -> open.requireNoneIn(read, rows));
     }
 
     private void scan(OpenFields open) {

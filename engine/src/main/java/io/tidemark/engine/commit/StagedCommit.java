@@ -13,7 +13,6 @@ import io.tidemark.timeline.change.FilesStaged;
 import io.tidemark.timeline.change.StagedParts;
 import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.FilePage;
 import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.PackedFiles;
 import io.tidemark.timeline.state.Pin;
@@ -35,7 +34,6 @@ record StagedCommit(Term term, Committed whole, WipeGuard guard, RetiredStores r
     Outcome record() {
         int pageFiles = term.settings().filesPerPage();
         if (whole.parts().size() <= pageFiles
-                || term.state().header().level() < FilePage.FEATURE_LEVEL
                 || whole.parts().stream().anyMatch(part -> !part.entries().isEmpty())) {
             return guard.record(whole, retired);
         }

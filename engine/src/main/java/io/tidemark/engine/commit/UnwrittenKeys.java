@@ -3,7 +3,6 @@ package io.tidemark.engine.commit;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.command.Leadership;
-import io.tidemark.engine.liveness.DeletesSince;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.part.KeysRef;
@@ -30,12 +29,19 @@ final class UnwrittenKeys {
 
     UnwrittenKeys(Leadership leader, List<OfferedPart> parts, long since) {
         this.leader = leader;
-        this.own = hashesOf(keysOf(parts)).sorted().toArray();
+        this.own = new long[Math.toIntExact(countOf(parts))];
+        int[] filled = {0};
+        hashesOf(keysOf(parts)).forEach(hash -> own[filled[0]++] = hash);
+        Arrays.sort(own);
         this.compared = since;
     }
 
+    static long countOf(List<OfferedPart> parts) {
+        return keysOf(parts).mapToLong(KeysRef::count).sum();
+    }
+
     /**
-     * Returns the instant through which it has compared. A deletion by condition passes no queue, so the commit's terms must rule out a later one.
+     * Returns the instant through which it has compared. A first import has no keys to compare, so the commit's terms must rule out a later one.
      *
      * @param queued the parts that the state may lack
      */
@@ -69,7 +75,6 @@ final class UnwrittenKeys {
         Readers readers = Readers.of(leader.term().node());
         AtomicBoolean shared = new AtomicBoolean();
         Consumer<long[]> compare = hashes -> shared.compareAndSet(false, includesOwn(Arrays.stream(hashes)));
-        new DeletesSince(readers, now, compared).readHashes(compare);
         List<DataFile> added = writes.stream()
                 .flatMap(write -> now.files().addedAt(write.instant()).stream())
                 .toList();

@@ -6,7 +6,6 @@ import io.tidemark.engine.command.CommitQueue;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.lookup.TableReader;
-import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.OfferedPart;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.schema.Column;
@@ -28,25 +27,22 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param parts in the commit's order
  * @param loadedUnder the columns that their omissions were worked out from
- * @param keysUnwrittenSince if set, the queued commits must also pass {@link UnwrittenKeys}
+ * @param catalog may ask that the queued commits also pass {@link UnwrittenKeys}
  */
 record WipeGuard(
         Leadership leader,
         List<OfferedPart> parts,
         Schema loadedUnder,
-        @Nullable Long keysUnwrittenSince) {
+        @Nullable CatalogFiles catalog) {
     private static final long MOST_BYTES_OF_KEYS = Math.max(128 << 20, HeapGate.CAPACITY);
 
     /** @param retired before the parts were read */
     Outcome record(Committed change, RetiredStores retired) {
-        Long since = keysUnwrittenSince;
+        Long since = catalog == null ? null : catalog.keysUnwrittenSince();
         if (since == null) {
             return record(change, retired, null);
         }
-        long keys = parts.stream()
-                .mapToLong(offer -> offer.part().keys() instanceof KeysRef set ? set.count() : 0)
-                .sum();
-        long bytes = 2 * keys * Long.BYTES;
+        long bytes = UnwrittenKeys.countOf(parts) * Long.BYTES;
         if (bytes > MOST_BYTES_OF_KEYS) {
             return record(change.with(change.terms().withNoWriteAfter(since)), retired, null);
         }
@@ -69,7 +65,9 @@ record WipeGuard(
             List<Column> columns = table.schema().columns();
             parts.forEach(part -> part.omissions()
                     .addToAllRows(columns.subList(loadedUnder.columns().size(), columns.size())));
-            queued = change.firstImport() || OpenFields.sparseRows(table, parts) == 0
+            queued = change.firstImport()
+                            || (catalog != null && catalog.keysAreNew())
+                            || OpenFields.sparseRows(table, parts) == 0
                     ? (unwritten == null
                             ? queue(change, retired, table, null)
                             : searchAndQueue(change, retired, table, null, unwritten))

@@ -14,7 +14,6 @@ import io.tidemark.engine.command.AlterTable;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.FooterSteps;
-import io.tidemark.engine.commit.ReplacedValues;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.commit.SharedInspection;
 import io.tidemark.engine.imports.FirstImportKeys.Duplicate;
@@ -249,7 +248,6 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         PathSpellings.check(table, offers);
         List<ParquetSource> sources =
                 new SharedInspection(context, server.board(), table.id(), table.schema()).inspect(offers, parallelism);
-        new ReplacedValues(table, server.reader(table)).requireNoneLostByAddedFiles(sources);
         if (commit.imports() && !first && !commit.upsert() && table.schema().keyed()) {
             new RandomNames(context, table.schema()).requireNoSharedKey(sources);
         }

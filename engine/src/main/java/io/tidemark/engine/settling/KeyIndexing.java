@@ -18,22 +18,40 @@ public record KeyIndexing(Term term, Builds builds) {
     /** Heavy ingest needs the index on a smaller table, whose keys would be read again and again. */
     private static final int ROWS_PER_KEY = 12;
 
+    /** Without the index, each append that may replace no row reads all the keys. */
+    private static final int TIMES_SOONER_FOR_APPENDS = 25;
+
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofHours(1);
 
     /** Returns whether it planned the index.  */
     boolean begin() {
         TableState state = term.state();
-        boolean wanted =
-                state.files().live().rows() + ROWS_PER_KEY * state.tail().keyCount()
-                                >= term.settings().keyIndexRows()
-                        && state.findIndex(NAME).isEmpty()
-                        && IndexShare.onKey(state).noneMatch(Index::maintained);
+        boolean wanted = isWanted(
+                state.files().live().rows() + ROWS_PER_KEY * state.tail().keyCount());
         if (wanted) {
-            List<String> key =
-                    state.schema().keyColumns().stream().map(Column::name).toList();
-            builds.plan(new IndexPlanned(term.scheduler().uniqueName(), NAME, key, Layout.HASH, 0));
+            plan();
         }
         return wanted;
+    }
+
+    /** Follows an append whose keys had to be looked for. It does not wait, and the next append tries again. */
+    public void beginForAppends() {
+        if (isWanted(TIMES_SOONER_FOR_APPENDS * term.state().files().live().rows())) {
+            var unused = term.scheduler().start(this::plan);
+        }
+    }
+
+    private boolean isWanted(long rows) {
+        TableState state = term.state();
+        return rows >= term.settings().keyIndexRows()
+                && state.findIndex(NAME).isEmpty()
+                && IndexShare.onKey(state).noneMatch(Index::maintained);
+    }
+
+    private void plan() {
+        List<String> key =
+                term.state().schema().keyColumns().stream().map(Column::name).toList();
+        builds.plan(new IndexPlanned(term.scheduler().uniqueName(), NAME, key, Layout.HASH, 0));
     }
 
     /** Drops it once the owner's is ready, or a while after it has failed, so that it is tried again. */

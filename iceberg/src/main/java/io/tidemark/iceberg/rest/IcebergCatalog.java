@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
@@ -21,18 +20,16 @@ import io.tidemark.iceberg.read.EarlySettling;
 import io.tidemark.iceberg.read.FollowedTable;
 import io.tidemark.iceberg.read.Planning;
 import io.tidemark.iceberg.read.ScanPlanner;
-import io.tidemark.iceberg.read.ScannedSnapshot;
 import io.tidemark.iceberg.read.TableLoader;
 import io.tidemark.iceberg.rest.ClientKind.Occasion;
 import io.tidemark.iceberg.transfer.ImportRequest;
 import io.tidemark.iceberg.transfer.Importer;
 import io.tidemark.iceberg.write.Challenges;
 import io.tidemark.iceberg.write.Cookies;
+import io.tidemark.iceberg.write.EarlierSpecs;
 import io.tidemark.iceberg.write.Handle;
-import io.tidemark.iceberg.write.LoadMark;
 import io.tidemark.iceberg.write.LoadedSnapshot;
 import io.tidemark.iceberg.write.Sender;
-import io.tidemark.iceberg.write.SessionReads;
 import io.tidemark.iceberg.write.TableCommitter;
 import io.tidemark.timeline.log.Namespaces;
 import io.tidemark.timeline.state.DistinctKeys;
@@ -46,7 +43,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.rest.Endpoint;
@@ -62,9 +58,6 @@ public final class IcebergCatalog {
 
     /** Where the server mounts the catalog. */
     public static final String MOUNT = "/iceberg";
-
-    /** In the summary of a commit, or the report of a scan. */
-    private static final Pattern BY_SPARK = Pattern.compile("\"engine-name\"\\s*:\\s*\"spark\"|\"spark\\.app\\.id\"");
 
     /** Spark looks for a table of this name before it loads the one whose changelog it wants. */
     private static final Pattern CHANGELOG = Pattern.compile("(?i)([^;]+)%1F([^/;]+)/tables/changes");
@@ -107,17 +100,9 @@ public final class IcebergCatalog {
             return Handle.in(Cookies.of(headers));
         }
 
-        SessionReads reads(Handle handle, Scheduler clock) {
-            SessionReads reads = new SessionReads(Cookies.of(headers), handle, clock.nowMillis());
-            if (BY_SPARK.matcher(new String(body, StandardCharsets.UTF_8)).find()) {
-                reads.noteSpark();
-            }
-            return reads;
-        }
-
         /** Tells the client what it has now seen of the table. */
-        Reply leaving(Handle handle, SessionReads reads, Reply reply) {
-            return reply.withCookies(reads.asCookies(tablePath())).withCookie(handle.asCookie(tablePath()));
+        Reply leaving(Handle handle, Reply reply) {
+            return reply.withCookie(handle.asCookie(tablePath()));
         }
 
         String tablePath() {
@@ -173,7 +158,7 @@ public final class IcebergCatalog {
         routes.put(Endpoint.V1_UPDATE_TABLE, this::commit);
         routes.put(Endpoint.V1_DELETE_TABLE, this::dropTable);
         routes.put(Endpoint.V1_SUBMIT_TABLE_SCAN_PLAN, this::plan);
-        routes.put(Endpoint.V1_REPORT_METRICS, this::takeReport);
+        routes.put(Endpoint.V1_REPORT_METRICS, IcebergCatalog::takeReport);
         routes.put(
                 Endpoint.V1_FETCH_TABLE_SCAN_PLAN_TASKS,
                 call -> Reply.of(followed(call.table())
@@ -420,18 +405,15 @@ public final class IcebergCatalog {
                 call.caller,
                 Cookies.of(call.headers),
                 call.client == ClientKind.WRITER,
-                call.client.plansOnServer(),
-                ClientKind.deletesFilesAfter503(call.headers),
-                context.scheduler().nowMillis());
+                CatalogPath.parse(call.path).orElseThrow().warehouse().upserts(),
+                ClientKind.deletesFilesAfter503(call.headers));
         Optional<TableCommitter.Appended> appended;
         try {
             appended = committer(call).commit(call.table(), call.json(), sender);
         } catch (TidemarkException e) {
             // The client sends no repeat after this, and its next statement must not inherit the read.
             if (e.code() == ErrorCode.INVALID && call.handle().orElse(null) instanceof Handle handle) {
-                SessionReads reads = call.reads(handle, context.scheduler());
-                reads.noteRefusal(handle.loadedAt());
-                return call.leaving(handle.withNoRead(), reads, Reply.error(e));
+                return call.leaving(handle.withNoRead(), Reply.error(e));
             }
             throw e;
         }
@@ -492,29 +474,12 @@ public final class IcebergCatalog {
     private Reply marked(TableLoader.Loaded loaded, Call call, Occasion occasion, ClientKind client) {
         Handle anew = Handle.of(loaded.metadata());
         Optional<Handle> open = call.handle().filter(_ -> occasion == Occasion.REFRESH);
-        SessionReads reads = call.reads(anew, context.scheduler());
-        boolean scansUnseen =
-                !call.client.plansOnServer() && call.dialect.mayBeJava() && LoadMark.isServedFor(loaded.table());
-        int mark = scansUnseen ? reads.noteLoadToScan(anew.loadedAt()) : reads.noteLoad(anew.loadedAt());
-        if (open.filter(handle -> handle.uuid().equals(anew.uuid())).isEmpty()) {
-            reads.noteOpening(anew.loadedAt());
-        }
-        JsonNode metadata = loaded.metadata();
-        String location = loaded.location();
-        if (LoadMark.isServedFor(loaded.table())
-                && (call.dialect == Dialect.JAVA || (mark > 0 && !call.dialect.isPython()))) {
-            metadata = LoadMark.addedTo(metadata, mark);
-            // Iceberg Java ignores metadata at the location that it has, and so would keep its old mark.
-            if (mark > 0
-                    && open.filter(handle -> handle.loadedAt() == anew.loadedAt())
-                            .isPresent()) {
-                location = loaded.place().apply(metadata);
-            }
-        }
+        JsonNode metadata = call.dialect == Dialect.JAVA
+                ? EarlierSpecs.addedTo(loaded.metadata(), loaded.table(), Cookies.of(call.headers))
+                : loaded.metadata();
         return call.leaving(
                 open.map(handle -> handle.refreshedTo(anew)).orElse(anew),
-                reads,
-                toHandle(call, occasion, metadata, location, client));
+                toHandle(call, occasion, metadata, loaded.location(), client));
     }
 
     private Reply toHandle(
@@ -537,29 +502,20 @@ public final class IcebergCatalog {
         }
         CatalogTable table = tableToPlan(call);
         Reply reply = Reply.of(new ScanPlanner(planning(call)).plan(table, request));
-        return afterRead(call, () -> ScannedSnapshot.of(table.state(), request), reply);
+        return afterRead(call, reply);
     }
 
-    /** A report is all that shows the scan of a client that plans for itself, and none is sent twice. */
-    private Reply takeReport(Call call) {
-        JsonNode report = call.json();
-        if (!report.path("report-type").asText().equals("scan-report")) {
-            return Reply.NO_CONTENT;
-        }
-        try {
-            return afterRead(call, () -> ScannedSnapshot.of(server.table(call.table()), report), Reply.NO_CONTENT);
-        } catch (TidemarkException e) {
-            return afterRead(call, Optional::empty, Reply.NO_CONTENT);
-        }
+    /** A report is all that shows the scan of a client that plans for itself. */
+    private static Reply takeReport(Call call) {
+        return call.json().path("report-type").asText().equals("scan-report")
+                ? afterRead(call, Reply.NO_CONTENT)
+                : Reply.NO_CONTENT;
     }
 
-    private Reply afterRead(Call call, Supplier<Optional<Long>> scanned, Reply reply) {
-        if (!(call.handle().orElse(null) instanceof Handle handle)) {
-            return reply;
-        }
-        SessionReads reads = call.reads(handle, context.scheduler());
-        reads.noteScan(scanned.get().orElse(handle.loadedAt()), handle.loadedAt());
-        return call.leaving(handle.afterRead(), reads, reply);
+    private static Reply afterRead(Call call, Reply reply) {
+        return call.handle()
+                .map(handle -> call.leaving(handle.afterRead(), reply))
+                .orElse(reply);
     }
 
     private static Reply loaded(JsonNode metadata, @Nullable String location, ClientKind client) {

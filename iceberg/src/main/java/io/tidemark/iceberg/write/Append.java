@@ -7,6 +7,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.columns.PathValues;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.commit.OfferedKeys;
 import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
@@ -28,8 +29,7 @@ import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.function.BiFunction;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,11 +49,40 @@ final class Append {
     private static final int PARALLEL_READS = 16;
     private static final List<String> WITH_DELETES = Arrays.asList(DataOperations.OVERWRITE, DataOperations.DELETE);
 
-    /** The data files as they will be committed, the ids of the fields with fillers, and the commit of them on any terms. */
+    /**
+     * A commit but for its terms.
+     *
+     * @param files the data files as they will be committed
+     * @param keys those of the originals, whose footers are at hand
+     * @param leftOut the ids of the fields in which the copies have fillers
+     * @param partsAfter see {@link CatalogFiles}
+     */
     record Prepared(
+            String requestId,
             List<ParquetSource> files,
+            OfferedKeys keys,
             List<Integer> leftOut,
-            BiFunction<SnapshotTerms, @Nullable Long, Commit> commit) {}
+            List<String> parts,
+            int partsAfter,
+            List<String> usedUp) {
+        /** It replaces the rows of its keys. */
+        Commit upsert(TableHeader table, SnapshotTerms terms) {
+            return commit(catalog(table, terms).leavingOut(table, leftOut));
+        }
+
+        /** It is refused if one of its keys is written after that state. */
+        Commit ofKeysNewIn(TableState table, SnapshotTerms terms) {
+            return commit(catalog(table.header(), terms).withKeysNewIn(table));
+        }
+
+        private CatalogFiles catalog(TableHeader table, SnapshotTerms terms) {
+            return new CatalogFiles(table.id(), files, null, terms, partsAfter, null);
+        }
+
+        private Commit commit(CatalogFiles catalog) {
+            return new Commit(requestId, parts, usedUp, true, catalog);
+        }
+    }
 
     private final List<org.apache.iceberg.Snapshot> snapshots;
     private final AppendSummary summary;
@@ -91,8 +120,7 @@ final class Append {
         return snapshots.getFirst().sequenceNumber() < state.ledger().voidBefore();
     }
 
-    /** Decides which commits since the client's parent snapshot refuse this one: all, those of its own job, or none. */
-    SnapshotTerms terms(TableState state, List<UpdateRequirement> requirements, Sender sender) {
+    void requireOneLine(List<UpdateRequirement> requirements) {
         Long parent = snapshots.getFirst().parentId();
         for (UpdateRequirement requirement : requirements) {
             if (requirement instanceof AssertRefSnapshotID ref && !Objects.equals(ref.snapshotId(), parent)) {
@@ -101,8 +129,12 @@ final class Append {
                         "an append continues from the current one");
             }
         }
-        long base = instantOf(parent, state);
-        boolean rebased = !forbidsRebasing(state) && (summary.job().isPresent() || isBlind(state, base, sender));
+    }
+
+    /** Decides which commits since the client's parent snapshot refuse this one: all, those of its own job, or none. */
+    SnapshotTerms terms(TableState state, ClientFiles files, Sender sender) {
+        long base = instantOf(snapshots.getFirst().parentId(), state);
+        boolean rebased = !forbidsRebasing(state) && (summary.job().isPresent() || isBlind(state, base, files, sender));
         return terms(rebased ? null : base, summary.job().isPresent() ? base : Long.MAX_VALUE);
     }
 
@@ -110,22 +142,36 @@ final class Append {
      * An overwrite or a merge that finds nothing to replace comes as an append too. So an append is taken for blind only if
      * someone has said so, or if its client would answer a conflict by sending it again.
      */
-    private boolean isBlind(TableState state, long base, Sender sender) {
+    private boolean isBlind(TableState state, long base, ClientFiles files, Sender sender) {
         if (!summary.blind() || !onlyAppends()) {
             return false;
         }
-        if (newestRead(state, sender) instanceof Long readAt) {
-            // Had it checked its read against later commits, that file would have stopped it.
-            return summary.rebasesItself() && new WritesSince(state, readAt, true).addedAFileBy(base);
-        }
-        if (isSaidToBeBlind(state, sender)) {
+        Long readAt = lastRead(state, sender);
+        if (readAt == null && isSaidToBeBlind(state, sender)) {
             return true;
         }
-        // After a conflict its base came later than any read.
-        return summary.rebasesItself()
-                && (!sender.hidesItsReads(state)
-                        || (ClientFiles.isLaterAttempt(last())
-                                && new WritesSince(state, base - 1, false).addedAFileBy(base)));
+        if (!summary.rebasesItself()) {
+            return false;
+        }
+        // Had it checked its read against later commits, an added file would have stopped it.
+        if (summary.ofStatement() || sender.hidesItsReads(state)) {
+            // No cookie tells one statement of a session from another, but each has read before its first attempt.
+            return ClientFiles.isLaterAttempt(last()) && addedAFile(state, Math.min(firstBase(files), base - 1), base);
+        }
+        return readAt == null || addedAFile(state, readAt, base);
+    }
+
+    /** Whether a commit between these instants added a file that no filter can rule out. */
+    private static boolean addedAFile(TableState state, long after, long through) {
+        return after < through
+                && state.snapshots().subMap(after, false, through, true).values().stream()
+                        .filter(snapshot -> !snapshot.compaction())
+                        .flatMap(snapshot -> state.files().addedAt(snapshot.instant()).stream())
+                        .anyMatch(file -> file.source().binding().constants().isEmpty());
+    }
+
+    private long firstBase(ClientFiles files) {
+        return asInput(() -> Json.read("manifest", () -> files.firstBaseOf(snapshots.getFirst())));
     }
 
     private boolean isSaidToBeBlind(TableState state, Sender sender) {
@@ -138,74 +184,24 @@ final class Append {
         return "false".equals(state.header().properties().get(ServedProperties.REBASE_APPENDS));
     }
 
+    /** The refusal is final, since Iceberg Java answers a conflict by sending the same rows again. */
     void requireCurrentRead(TableState state, ClientFiles files, Sender sender) {
-        if (forbidsRebasing(state) && summary.rebasesItself()) {
-            sinceRead(state, files, sender).ifPresent(WritesSince::requireNone);
+        if (!forbidsRebasing(state)
+                || !summary.rebasesItself()
+                || state.snapshots().isEmpty()) {
+            return;
         }
-    }
-
-    /** The commits that must not have written one of its keys. */
-    Optional<WritesSince> rivals(TableState state, ClientFiles files, Sender sender) {
-        if (!state.schema().keyed() || !summary.byEngine() || !summary.rebasesItself()) {
-            return Optional.empty();
+        long readAt = Objects.requireNonNullElse(lastRead(state, sender), Long.MAX_VALUE);
+        // Such an engine may scan with no request, and builds its first attempt on what its statement began from.
+        if (summary.ofStatement() && !summary.bySpark() && !sender.onlyWrites()) {
+            readAt = Math.min(readAt, firstBase(files));
         }
-        return sender.hidesItsReads(state) && !isSaidToBeBlind(state, sender)
-                ? Optional.of(WritesSince.anyRead(state))
-                : sinceRead(state, files, sender);
-    }
-
-    private Optional<WritesSince> sinceRead(TableState state, ClientFiles files, Sender sender) {
-        return Stream.of(
-                        Stream.ofNullable(oldestRead(state, files, sender)),
-                        unreportedReads(state, files, sender),
-                        AppendSummary.notedReads(snapshots))
-                .flatMap(reads -> reads)
-                .min(Long::compare)
-                .map(readAt -> new WritesSince(state, readAt, true));
-    }
-
-    /**
-     * An engine that plans for itself shows a scan only by a report, which may be lost or never sent. So it counts as having
-     * read what its statement began from. Trino's first attempt is built on just that, however many statements run at once.
-     */
-    private Stream<Long> unreportedReads(TableState state, ClientFiles files, Sender sender) {
-        if (!summary.ofStatement() || sender.onlyWrites() || (sender.offeredPlans() && summary.takesOfferedPlans())) {
-            return Stream.empty();
+        if (state.snapshots().lastEntry().getValue().lastWrite() > readAt) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot commit the append: since this client read the table, another writer has"
+                            + " committed. Nothing was changed. Run the statement again, after REFRESH TABLE if Spark has"
+                            + " cached the table.");
         }
-        Optional<SessionReads> session = sender.readsOf(state);
-        // Spark loads the table again before its first attempt, and its other threads may have opened it since.
-        Optional<Long> marked =
-                session.filter(_ -> summary.takesOfferedPlans()).flatMap(reads -> reads.loadedFrom(markOf(files)));
-        return Stream.concat(
-                Stream.concat(session.flatMap(SessionReads::opened).stream(), marked.stream()),
-                Stream.of(asInput(() -> Json.read("manifest", () -> files.firstBaseOf(snapshots.getFirst())))));
-    }
-
-    /** The earliest instant at which it may have looked for its keys. */
-    private @Nullable Long oldestRead(TableState state, ClientFiles files, Sender sender) {
-        if (!summary.ofStatement() || !LoadMark.isServedFor(state.header())) {
-            return lastRead(state, sender);
-        }
-        return readsAfter(markOf(files), state, sender).min(Long::compare).orElse(null);
-    }
-
-    private static int markOf(ClientFiles files) {
-        return files.marks().stream().min(Integer::compare).orElse(Integer.MAX_VALUE);
-    }
-
-    /** The latest instant from which it may have checked later commits. */
-    private @Nullable Long newestRead(TableState state, Sender sender) {
-        if (!summary.ofStatement()) {
-            return lastRead(state, sender);
-        }
-        return readsAfter(0, state, sender).max(Long::compare).orElse(null);
-    }
-
-    /** A read of the empty table is only presumed, so it does not count against someone's word. */
-    private Stream<Long> readsAfter(int mark, TableState state, Sender sender) {
-        return sender.readsOf(state).stream()
-                .flatMap(reads -> reads.after(mark).boxed())
-                .filter(instant -> instant > 0 || !isSaidToBeBlind(state, sender));
     }
 
     private @Nullable Long lastRead(TableState state, Sender sender) {
@@ -263,38 +259,22 @@ final class Append {
                         file -> parquet.inspect(
                                 file, table.schema(), EscapedNames.bindingOf(file, table.schema(), parquet)));
         KeyDeletes deletes = new KeyDeletes(context, table, files);
-        List<String> after = asInput(() -> deletes.after(sources));
-        List<String> parts =
-                Stream.concat(asInput(deletes::before).stream(), after.stream()).toList();
+        // Beside the copies, so that reading the keys costs no round trip.
+        CompletableFuture<List<String>> ordering = context.scheduler()
+                .fork(() -> table.schema().keyed() ? asInput(() -> deletes.after(sources)) : List.<String>of());
+        List<String> before = asInput(deletes::before);
         List<ParquetSource> kept = asInput(() -> copies.inPlaceOf(sources));
+        List<String> after = context.scheduler().await(ordering);
+        List<String> parts = Stream.concat(before.stream(), after.stream()).toList();
         Stream<String> copied = IntStream.range(0, sources.size())
                 .filter(i -> !kept.get(i).equals(sources.get(i)))
                 .mapToObj(i -> sources.get(i).location());
         // The commit uses them up, so that cleanup deletes them.
         List<String> usedUp = Stream.concat(copied, files.deletesInStore()).toList();
-        List<Integer> leftOut = Stream.concat(
-                        leftOut().stream(),
-                        copies.filledIn(sources, kept).stream().map(Column::id))
-                .distinct()
-                .toList();
-        return new Prepared(
-                kept,
-                leftOut,
-                (terms, keysUnwrittenSince) -> new Commit(
-                        requestId(),
-                        parts,
-                        usedUp,
-                        true,
-                        new CatalogFiles(table.id(), kept, null, terms, after.size(), keysUnwrittenSince)
-                                .leavingOut(header, leftOut)));
-    }
-
-    /** The ids of the fields that the engine filled with nulls. */
-    private List<Integer> leftOut() {
-        return AppendSummary.notedOmissions(snapshots)
-                .filter(id -> id <= Integer.MAX_VALUE)
-                .map(Long::intValue)
-                .toList();
+        List<Integer> leftOut =
+                copies.filledIn(sources, kept).stream().map(Column::id).toList();
+        OfferedKeys keys = new OfferedKeys(context, table.schema().keyColumns(), sources);
+        return new Prepared(requestId(), kept, keys, leftOut, parts, after.size(), usedUp);
     }
 
     /** A flaw in a file that is only being offered is the client's mistake, not damage to the table. */

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotSummary;
 
 /**
@@ -15,10 +14,10 @@ import org.apache.iceberg.SnapshotSummary;
  *
  * @param notes the entries that the writer added to Iceberg's own
  * @param rebasesItself Iceberg Java made it, which answers a conflict by committing the same files on the newer snapshot
- * @param byEngine it is the result of a statement, which may have been an insert of only the keys that it did not find
- * @param takesOfferedPlans its engine is known to let the server plan if it is told to, which Trino does not
+ * @param byEngine it is the result of a statement, which may have been a {@code MERGE} that found nothing to change
+ * @param bySpark unlike Trino, it loads the table again before its first attempt
  */
-record AppendSummary(Map<String, String> notes, boolean rebasesItself, boolean byEngine, boolean takesOfferedPlans) {
+record AppendSummary(Map<String, String> notes, boolean rebasesItself, boolean byEngine, boolean bySpark) {
     private static final Pattern ROUTINE = Pattern.compile("(added|total|manifests)-.*|changed-partition-count"
             + "|entries-processed|partition-summaries-included|partitions\\..*|engine-(name|version)|iceberg-version"
             + "|app-(id|name)|spark\\.app\\..*|trino_(query_id|user)|tidemark\\.(read-at|left-out)");
@@ -28,28 +27,6 @@ record AppendSummary(Map<String, String> notes, boolean rebasesItself, boolean b
     private static final String FLINK_OPERATOR = "flink.operator-id";
     private static final Pattern CONNECT_OFFSETS = Pattern.compile("kafka\\.connect\\.(control\\.)?offsets\\..*");
     private static final int MAX_CHARACTERS = 4_096;
-
-    /** The instants of its own table that a statement's plan read, as our Spark extension notes them. */
-    static Stream<Long> notedReads(List<org.apache.iceberg.Snapshot> snapshots) {
-        return numbers(snapshots, "tidemark.read-at");
-    }
-
-    /** The ids of the fields that Spark filled with nulls, likewise. */
-    static Stream<Long> notedOmissions(List<org.apache.iceberg.Snapshot> snapshots) {
-        return numbers(snapshots, "tidemark.left-out");
-    }
-
-    private static Stream<Long> numbers(List<org.apache.iceberg.Snapshot> snapshots, String name) {
-        return snapshots.stream()
-                .flatMap(snapshot -> Stream.ofNullable(snapshot.summary().get(name)))
-                .flatMap(list -> Stream.of(list.split(",", -1)))
-                .map(text -> {
-                    if (!text.matches("[0-9]{1,18}")) {
-                        throw Updates.refuse("read the snapshot's property " + name, "it must list whole numbers");
-                    }
-                    return Long.valueOf(text);
-                });
-    }
 
     static AppendSummary of(List<org.apache.iceberg.Snapshot> snapshots) {
         Map<String, String> notes = new TreeMap<>();

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
@@ -37,16 +38,10 @@ import org.apache.iceberg.SnapshotParser;
  *
  * @param data the data files' locations, in order
  * @param metadata the client's manifests and lists, which nothing needs after the commit
- * @param marks each manifest's {@link LoadMark}
  * @param io reads the data and delete files, from the places that the table may
  */
 record ClientFiles(
-        List<String> data,
-        List<DeleteFile> deletes,
-        List<String> metadata,
-        List<Integer> marks,
-        StoreFileIO io,
-        StoreFileIO metadataIo) {
+        List<String> data, List<DeleteFile> deletes, List<String> metadata, StoreFileIO io, StoreFileIO metadataIo) {
     /** Iceberg Java numbers the manifest list of each attempt. */
     private static final Pattern LATER_ATTEMPT = Pattern.compile("(/snap-[0-9]+)-(?:[2-9]|[1-9][0-9]+)-([^/]+)$");
 
@@ -61,8 +56,8 @@ record ClientFiles(
                 store,
                 path -> IcebergPaths.keyOf(store, paths.incoming(), path)
                         .orElseGet(() -> policy.check(IcebergPaths.toUri(path))));
-        ClientFiles files = new ClientFiles(
-                new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), dataIo, metadataIo);
+        ClientFiles files =
+                new ClientFiles(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), dataIo, metadataIo);
         for (org.apache.iceberg.Snapshot snapshot : snapshots) {
             files.metadata.add(metadataIo.locate(snapshot.manifestListLocation()));
             for (ManifestFile manifest : snapshot.allManifests(metadataIo)) {
@@ -105,6 +100,10 @@ record ClientFiles(
         }
     }
 
+    boolean deletesByKey() {
+        return deletes.stream().anyMatch(file -> file.content() == FileContent.EQUALITY_DELETES);
+    }
+
     Stream<String> deletesInStore() {
         return deletes.stream()
                 .map(file -> io.locate(file.location()))
@@ -132,11 +131,10 @@ record ClientFiles(
         if (manifest.hasDeletedFiles()) {
             throw Updates.refuse("take " + manifest.path() + ", which removes files", Append.ONLY_APPENDS);
         }
-        if (!LoadMark.isUnpartitioned(manifest.partitionSpecId())) {
+        if (manifest.partitionSpecId() != 0 && !EarlierSpecs.include(manifest.partitionSpecId())) {
             throw Updates.refuse("take " + manifest.path(), "its files must have no partition");
         }
         metadata.add(metadataIo.locate(manifest.path()));
-        marks.add(LoadMark.of(manifest.partitionSpecId()));
         Map<Integer, PartitionSpec> specs = Map.of(manifest.partitionSpecId(), PartitionSpec.unpartitioned());
         if (manifest.content() == ManifestContent.DATA) {
             added(manifest, ManifestFiles.read(manifest, metadataIo, specs))

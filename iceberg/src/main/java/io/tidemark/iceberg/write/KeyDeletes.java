@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
 import io.tidemark.core.Lookahead;
 import io.tidemark.engine.Storage;
+import io.tidemark.engine.commit.OfferedKeys;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -120,10 +121,11 @@ final class KeyDeletes {
 
     /**
      * The parts that go after the data files. A deleted row whose key comes again is superseded anyway, so they hold
-     * only the keys whose last row is deleted.
+     * only the keys whose last row is deleted. Of each key at most one row may be left.
      */
     List<String> after(List<ParquetSource> data) {
         Map<String, RoaringBitmap> positions = deletedPositions();
+        new OfferedKeys(context, keyColumns, data).requireDistinct(positions);
         return positions.isEmpty() ? List.of() : after(data, positions, new Share(0, 1));
     }
 

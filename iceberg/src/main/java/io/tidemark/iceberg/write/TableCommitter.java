@@ -11,9 +11,8 @@ import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.FreeName;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.AlterTable;
-import io.tidemark.engine.commit.CatalogFiles;
-import io.tidemark.engine.commit.Commit;
-import io.tidemark.engine.commit.ReplacedValues;
+import io.tidemark.engine.commit.LiveKeys;
+import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.iceberg.metadata.Description;
@@ -53,7 +52,7 @@ import org.slf4j.LoggerFactory;
 /** Turns each of a client's commits into one record of the timeline, or refuses the whole of it. */
 public final class TableCommitter {
     private static final Logger LOG = LoggerFactory.getLogger(TableCommitter.class);
-    private static final int MOST_TRIES = 32;
+    private static final int MOST_TRIES = 8;
     private static final Pattern TABLE_ID = Pattern.compile("[0-9a-f]{32}");
 
     private final NodeContext context;
@@ -152,8 +151,7 @@ public final class TableCommitter {
                     TableSpec empty = new TableSpec(id, 0, header.schema(), List.of());
                     Append.Prepared prepared =
                             append.prepare(context, header.atLevel(server.levelOfNewTables()), empty, files, sender);
-                    server.createTable(
-                            vacancy, header, List.of(prepared.commit().apply(append.termsInNewTable(), null)));
+                    server.createTable(vacancy, header, List.of(prepared.upsert(header, append.termsInNewTable())));
                     discard(files);
                 });
         return header;
@@ -187,21 +185,21 @@ public final class TableCommitter {
         if (alters) {
             throw Updates.refuse("append and change the table in one commit", "commit the columns or properties first");
         }
-        SnapshotTerms terms = append.terms(state, requirements, sender);
+        append.requireOneLine(requirements);
         try {
             ClientFiles files =
                     append.files(DoubledStore.ifDistant(context.store(), context.scheduler()), policy, state.header());
             append.requireCurrentRead(state, files, sender);
+            SnapshotTerms terms = append.terms(state, files, sender);
             server.fileRoom().require(files.data());
             Append.Prepared prepared = append.prepare(context, state.header(), state.spec(), files, sender);
-            if (files.deletes().isEmpty()) {
-                new ReplacedValues(state, server.reader(state))
-                        .requireNoneLostByAddedFiles(prepared.files(), prepared.leftOut());
-            }
-            if (append.rivals(state, files, sender).orElse(null) instanceof WritesSince rivals) {
-                commitUnlessKeysWritten(state, rivals, prepared, terms, sender.caller());
+            if (!state.schema().keyed()
+                    || sender.upserts()
+                    || files.deletesByKey()
+                    || files.data().isEmpty()) {
+                server.execute(state, prepared.upsert(state.header(), terms), sender.caller());
             } else {
-                server.execute(state, prepared.commit().apply(terms, null), sender.caller());
+                commitNewKeys(state, prepared, terms, sender.caller());
             }
             discard(files);
         } catch (TidemarkException e) {
@@ -223,28 +221,32 @@ public final class TableCommitter {
         }
     }
 
-    /** Each try compares the keys with those of the commits since the last, and the sequencer does with the rest. Where it cannot, no further commit may come. */
-    private void commitUnlessKeysWritten(
-            TableState atArrival, WritesSince rivals, Append.Prepared append, SnapshotTerms terms, Caller caller) {
-        long compared = rivals.readAt();
+    /**
+     * Each try looks for live rows of the keys, and the sequencer refuses it if a later commit may have written one. That
+     * commit may also have deleted the key, or only have a hash in common, so the next try looks again.
+     */
+    private void commitNewKeys(TableState atArrival, Append.Prepared append, SnapshotTerms terms, Caller caller) {
+        TableReader reader = server.reader(atArrival);
+        LiveKeys live = new LiveKeys(reader, append.keys());
+        TableState now = atArrival;
         for (int tries = 1; ; tries++) {
-            TableState now = server.findTable(atArrival.name())
-                    .filter(table -> table.id().equals(atArrival.id()))
-                    .orElseThrow(() -> ErrorCode.NOT_FOUND.error("The table was dropped during the commit"));
-            new WritesSince(now, compared, rivals.readWasSeen()).requireNoKeyOf(append.files(), context);
-            compared = now.instant();
-
-            Commit commit = CatalogFiles.canCheckKeysIn(now)
-                    ? append.commit().apply(terms, compared)
-                    : append.commit().apply(terms.withNoWriteAfter(compared), null);
+            terms.check(now);
+            live.requireNoneIn(now);
             try {
-                server.execute(atArrival, commit, caller);
+                server.execute(atArrival, append.ofKeysNewIn(now, terms), caller);
                 return;
             } catch (TidemarkException e) {
-                if (e.code() != ErrorCode.REFUSED || terms.unchangedSince() != null || tries == MOST_TRIES) {
+                if (e.code() != ErrorCode.REFUSED) {
                     throw e;
                 }
+                if (tries == MOST_TRIES) {
+                    throw ErrorCode.REFUSED.error(
+                            "Cannot check the append's keys against other commits that keep coming. Append fewer rows at"
+                                    + " a time, or set the catalog option warehouse=upserts. " + e.getMessage(),
+                            e);
+                }
             }
+            now = reader.source().fresh();
         }
     }
 

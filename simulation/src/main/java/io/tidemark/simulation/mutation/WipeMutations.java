@@ -16,8 +16,13 @@ final class WipeMutations {
                     "Pass them over",
                     new Edit("WipeGuard", "rival -> check(rival, open)", "rival -> {}")),
             new Mutation(
-                    "statement-late-deletion",
-                    "An engine's append is refused by a deletion by condition after its last check of keys",
+                    "append-rivals",
+                    "An append that may replace no row is compared with the commits in the sequencer's queue",
+                    "Compare it only with the decided ones",
+                    new Edit("UnwrittenKeys", "Stream.concat(decided, keysOf(queued))", "decided")),
+            new Mutation(
+                    "append-late-import",
+                    "An append that may replace no row is refused by a first import after its last check of keys",
                     "Let it pass",
                     new Edit(
                             "SnapshotTerms",

@@ -5,81 +5,144 @@ import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
-import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.commit.LiveKeys;
+import io.tidemark.engine.commit.OfferedKeys;
+import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.simulation.cluster.Client;
-import io.tidemark.simulation.model.Manner;
-import io.tidemark.simulation.model.ModelTerm;
-import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.model.Cargo;
 import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.timeline.change.SnapshotTerms;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** An engine's statement commits only if nobody has written or deleted one of its keys since it read them. */
+/** An append that may replace no row: its server looks for live keys, and the sequencer for those that were written since. */
 class UnwrittenKeysTest {
-    private static final Question OLD =
-            new Question("tag", List.of(new ModelTerm("tag", 1)), Condition.equalTo("old"), Manner.PLAIN);
+    @Test
+    void aRivalThatIsNotDecidedYetRefusesIt() {
+        Story.tell(TAGGED, story -> {
+            story.write(row(2, "other"));
+            assertRefusedBehind(story, story.request(story.upload(story.spec(), row(1, "rival"))));
+        });
+    }
 
     @Test
-    void aWholeDeletionByConditionComesAfterTheLastCheck() {
+    void aFirstImportThatIsNotDecidedYetRefusesIt() {
         Story.tell(TAGGED, story -> {
-            long read = story.write(row(1, "old"));
-            Write statement = story.request(story.upload(story.spec(), row(1, "back")));
-            long rival = story.write(row(2, "other"));
-            String keys = story.state()
-                    .tail()
-                    .keysBetween(read, rival)
-                    .getFirst()
-                    .keys()
-                    .slice()
-                    .location();
-            // The next sequencer has to read the rival's keys.
+            Cargo file = story.client.writeFile(TAGGED, List.<Object[]>of(row(1, "rival")));
+            assertRefusedBehind(story, story.client.newRequest(List.of(file), false));
+        });
+    }
+
+    @Test
+    void aNewSequencerKnowsTheKeysThatTheLastOneTook() {
+        Story.tell(TAGGED, story -> {
+            story.write(row(2, "other"));
+            TableState searched = story.state();
+            story.write(row(1, "rival"));
             var sequencer = story.cluster.sequencer();
             sequencer.crash();
             sequencer.restart();
             story.await("a sequencer", () -> Client.succeeds(() -> story.write(row(3, "other"))));
-            Hold check = story.hold(
-                    call -> call.from().startsWith("server") && call.subject().equals(keys));
-            CompletableFuture<TidemarkException> failure = story.meanwhile(
-                    engine -> catchThrowableOfType(TidemarkException.class, () -> commit(engine, statement, read)));
-            story.reach(check);
 
-            story.client.deleteWhere("d", OLD);
-            check.release();
-
-            assertThat(story.outcomeOf(failure)).hasMessageContaining("came first");
+            assertThat(failureOf(story.client, append(story, 1), searched)).hasMessageContaining("came first");
+            Write passing = append(story, 4);
+            assertThat(commit(story.client, passing, searched)).isEqualTo(commit(story.client, passing, searched));
         });
     }
 
     @Test
     void settledCommitsRefuseItOnlyForTheirOwnKeys() {
         Story.tell(TAGGED, story -> {
-            long read = story.write(row(1, "old"), row(2, "other"), row(3, "other"));
+            story.write(row(1, "old"), row(2, "other"));
+            TableState searched = story.state();
             story.write(row(4, "other"));
             story.delete(2);
             story.compact();
-            story.client.deleteWhere("d", OLD);
 
-            for (int id : new int[] {1, 2, 4}) {
-                Write statement = story.request(story.upload(story.spec(), row(id, "own")));
-                assertThat(catchThrowableOfType(TidemarkException.class, () -> commit(story.client, statement, read)))
-                        .hasMessageContaining("came first");
-            }
-            commit(story.client, story.request(story.upload(story.spec(), row(3, "own"))), read);
+            assertThat(failureOf(story.client, append(story, 4), searched)).hasMessageContaining("came first");
+            commit(story.client, append(story, 3), searched);
         });
     }
 
-    private static void commit(Client engine, Write statement, long read) {
-        engine.execute(new Commit(
-                statement.requestId(),
-                List.of(statement.cargo().getFirst().name()),
+    @Test
+    void aSearchThatCleanupOvertakesFindsTheRowInItsNewFile() {
+        Story.tell(TAGGED, story -> {
+            String searched = story.fileOf(story.write(row(1, "old")));
+            story.write(row(2, "other"));
+            TableState table = story.state();
+            Cargo own = story.client.writeFile(TAGGED, List.<Object[]>of(row(1, "own")));
+            Hold read = story.hold(
+                    call -> call.from().startsWith("server") && call.subject().equals(searched));
+            CompletableFuture<TidemarkException> failure = story.meanwhile(writer -> search(writer, table, own));
+            story.reach(read);
+            story.compact();
+            story.cleanAll();
+            read.release();
+
+            assertThat(story.outcomeOf(failure)).hasMessageContaining("(id=1)");
+        });
+    }
+
+    @Test
+    void aFileThatIsAwayIsNotTakenToLackTheKey() {
+        Story.tell(TAGGED, story -> {
+            String searched = story.fileOf(story.write(row(1, "old")));
+            TableState table = story.state();
+            Cargo own = story.client.writeFile(TAGGED, List.<Object[]>of(row(1, "own")));
+            story.cluster.faults().hide(searched, Duration.ofMinutes(1));
+
+            assertThat(search(story.client, table, own).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+            story.client.process().sleep(Duration.ofMinutes(1));
+        });
+    }
+
+    private static void assertRefusedBehind(Story story, Write rival) {
+        TableState searched = story.state();
+        Write append = append(story, 1);
+        Hold put = story.hold(call -> call.writes() && call.subject().contains("/slots/"));
+        CompletableFuture<Long> first = story.meanwhile(writer -> writer.commit(rival));
+        story.reach(put);
+        CompletableFuture<TidemarkException> failure = story.meanwhile(engine -> failureOf(engine, append, searched));
+        story.client.process().sleep(Duration.ofMillis(500));
+        put.release();
+
+        story.outcomeOf(first);
+        assertThat(story.outcomeOf(failure)).hasMessageContaining("came first");
+    }
+
+    private static TidemarkException search(Client writer, TableState table, Cargo file) {
+        return writer.ask("search", (server, _) -> {
+            TableReader reader = server.reader(table);
+            ParquetSource source = reader.context().parquet().inspect(file.name(), TAGGED);
+            LiveKeys live =
+                    new LiveKeys(reader, new OfferedKeys(reader.context(), TAGGED.keyColumns(), List.of(source)));
+            return catchThrowableOfType(TidemarkException.class, () -> live.requireNoneIn(table));
+        });
+    }
+
+    private static Write append(Story story, int id) {
+        return story.request(story.upload(story.spec(), row(id, "own")));
+    }
+
+    private static TidemarkException failureOf(Client engine, Write append, TableState searched) {
+        return catchThrowableOfType(TidemarkException.class, () -> commit(engine, append, searched));
+    }
+
+    private static long commit(Client engine, Write append, TableState searched) {
+        return engine.execute(new Commit(
+                append.requestId(),
+                List.of(append.cargo().getFirst().name()),
                 List.of(),
                 true,
-                new CatalogFiles(engine.table().id(), List.of(), null, SnapshotTerms.NONE, 0, read)));
+                new CatalogFiles(searched.id(), List.of(), null, SnapshotTerms.NONE).withKeysNewIn(searched)));
     }
 }

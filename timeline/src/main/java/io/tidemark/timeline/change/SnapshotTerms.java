@@ -24,7 +24,6 @@ public record SnapshotTerms(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Writer writer,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PropertyChanges properties,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long keysComparedThrough) {
-    public static final int LEVEL_OF_KEY_CHECKS = 5;
     public static final SnapshotTerms NONE = new SnapshotTerms(0, Map.of(), null);
 
     /** @param seen the instant that the writer began from. A later commit of the same writer refuses this one. */
@@ -68,7 +67,8 @@ public record SnapshotTerms(
                 .toList();
     }
 
-    void check(TableState state) {
+    /** Throws if the commit cannot follow this state. */
+    public void check(TableState state) {
         if (properties != null && !properties.fit(state.header())) {
             throw ErrorCode.UNAVAILABLE.error("The table's properties changed meanwhile. Repeat the request.");
         }

@@ -22,8 +22,6 @@ import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
-import io.tidemark.engine.liveness.DeletesSince;
-import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.Count;
@@ -33,8 +31,6 @@ import io.tidemark.engine.settling.Settling;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.verify.TakeSurvey;
 import io.tidemark.engine.verify.Verification;
-import io.tidemark.format.key.KeyEncoder;
-import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
@@ -220,25 +216,6 @@ class UpkeepTest {
         Count folded = countAll(server);
         assertThat(folded.count()).isEqualTo(model.size());
         assertThat(folded.stats().dataReads()).isZero();
-    }
-
-    @Test
-    void theKeysDeletedSinceAnInstantAreKnownInTheTailTheLogAndVectors() {
-        Server server = startWithTwoIndexes();
-        List<Long> ids = List.copyOf(model.keySet());
-        long read = delete(server, ids.get(0));
-        long deleted = delete(server, ids.get(1));
-        long hash =
-                KeyHash.of(new KeyEncoder(server.table("t").schema().keyColumns()).encode(new Object[] {ids.get(1)}));
-        assertThat(deletedSince(server, read)).containsOnly(hash);
-
-        server.execute("t", new Settle(deleted, false));
-        assertThat(server.table("t").tail().commits()).isEmpty();
-        assertThat(deletedSince(server, read)).containsOnly(hash);
-
-        server.execute("t", new Compact(false));
-        assertThat(deletedSince(server, read)).containsOnly(hash);
-        assertThat(deletedSince(server, deleted)).isEmpty();
     }
 
     @Test
@@ -651,13 +628,6 @@ class UpkeepTest {
                         List.<Object[]>of(new Object[] {id}).iterator());
         model.remove(id);
         return server.execute("t", new Commit(scheduler.uniqueName(), List.of(part), List.of(), true));
-    }
-
-    private Set<Long> deletedSince(Server server, long instant) {
-        Set<Long> hashes = ConcurrentHashMap.newKeySet();
-        new DeletesSince(Readers.of(context()), server.table("t"), instant)
-                .readHashes(batch -> LongStream.of(batch).forEach(hashes::add));
-        return hashes;
     }
 
     private static Map<Long, Long> scan(Server server) {
