@@ -3,6 +3,8 @@
 With --control it lands before the purge.
 """
 
+# Fixed.
+
 import contextlib
 import re
 import threading
@@ -48,7 +50,7 @@ def case(site):
     if CONTROL:
         release()
     other.insist("POST", "/v1/tables/t/compact", {"purge": True})
-    assert not other.insist("POST", "/v1/tables/t/clean", {"purge": True, "retain_seconds": 0})["left"]
+    assert not other.insist("POST", "/v1/tables/t/clean", {"purge": True, "retain_seconds": 0}, headers=other.seen("t"))["left"]
     release()
     log = minio.client.list_objects_v2(Bucket="bucket", Prefix="tidemark/log/")["Contents"]
     holders = [entry["Key"] for entry in log if holds_the_key(entry["Key"])]

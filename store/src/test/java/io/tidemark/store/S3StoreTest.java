@@ -4,6 +4,7 @@ import static io.tidemark.store.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.minio.MinioServer;
 import java.io.IOException;
@@ -169,6 +170,29 @@ class S3StoreTest extends StoreContract {
             assertThat(bucket.discardUnfinished(List.of("log/t/"), write -> false))
                     .map(write -> write.uri().substring(write.uri().lastIndexOf('/')))
                     .containsExactly("/.DS_Store", "/.pending-7-3-9fd2");
+        }
+    }
+
+    @Test
+    void whatAStubHasReplacedIsErasedFromAVersionedBucket() {
+        try (ObjectStore bucket = Stores.openPlain(minio.createBucket("versioned"));
+                S3Client s3 = S3Client.builder()
+                        .endpointOverride(minio.endpoint())
+                        .region(Region.US_EAST_1)
+                        .forcePathStyle(true)
+                        .build()) {
+            s3.putBucketVersioning(put -> put.bucket("versioned").versioningConfiguration(on -> on.status("Enabled")));
+            byte[] stub = new Envelope("TMCL", 1).seal(new byte[0]);
+            bucket.put("log/t/slots/1", bytes(100));
+            bucket.put("log/t/slots/1", stub);
+
+            assertThat(bucket.eraseOldVersions("log/", 0, any -> false)).hasSize(1);
+            assertThat(bucket.eraseOldVersions("log/", Long.MAX_VALUE, any -> false))
+                    .isEmpty();
+
+            assertThat(s3.listObjectVersions(list -> list.bucket("versioned")).versions())
+                    .hasSize(1);
+            assertThat(bucket.get("log/t/slots/1")).isEqualTo(stub);
         }
     }
 

@@ -31,6 +31,7 @@ import io.tidemark.timeline.change.PinEnded;
 import io.tidemark.timeline.change.RowsDeleted;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.log.Batch;
+import io.tidemark.timeline.log.SlotCopies;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.state.Pin;
@@ -370,7 +371,10 @@ public final class Oracle implements StoreWatcher {
     /** A checkpoint then holds it in the place of its copy, and no successor could store it. */
     private boolean isLastSlotTrimmed() {
         String copy = Witness.folderOf(state().id()) + "copies/%016d".formatted(slots);
-        return objects.stat(copy).isEmpty() && new TableLog(objects, state().id()).latestCheckpointSlot() == slots;
+        return objects.stat(copy)
+                        .filter(found -> !SlotCopies.isClaim(found.size()))
+                        .isEmpty()
+                && new TableLog(objects, state().id()).latestCheckpointSlot() == slots;
     }
 
     @Override

@@ -59,10 +59,13 @@ public final class Oracles implements StoreWatcher {
 
     @Override
     public void stored(String location, byte[] bytes) {
+        if (SlotCopies.isClaim(bytes.length)) {
+            return;
+        }
         if (location.contains("/slots/")) {
             byId.computeIfAbsent(tableIdIn(location), _ -> oracleOf(TableLog.decode(bytes, location)))
                     .stored(location, bytes);
-        } else if (COPY.matcher(location).matches() && !SlotCopies.isClaim(bytes.length)) {
+        } else if (COPY.matcher(location).matches()) {
             of(tableIdIn(location)).stored(location, bytes);
         }
     }

@@ -84,17 +84,17 @@ final class CopyMutations {
                             new Edit("TableLog", "stalledSlots().fillHolesThrough(checkpointSlot);", ""))
                     .shownBy("StalledPutTest#aTrim*"),
             new Mutation(
-                            "draft-awaited",
-                            "A trim waits for its server's late drafts and copies",
-                            "Trim at once",
-                            new Edit("TableLog", "awaitPutsThrough(checkpointSlot);", ""))
-                    .shownBy("StalledPutTest#aPurgeWaits*"),
+                            "late-put-marked",
+                            "A trim leaves stubs where a put has got no answer",
+                            "Mark none",
+                            new Edit("SlotWriter", "!answered.isDone() ||", ""))
+                    .shownBy("StalledPutTest#aPutThatIsOnItsWay*"),
             new Mutation(
-                            "draft-forgotten",
-                            "A draft or a copy that lands after a successor's trim is deleted",
-                            "Leave it",
-                            new Edit("SlotWriter", "log.copies().forgetThrough(slot);", ""))
-                    .shownBy("StalledPutTest#aDeposed*"));
+                            "lost-puts-marked",
+                            "A trim leaves stubs where a lost sequencer was writing",
+                            "Mark none",
+                            new Edit("SlotWriter", "markPutsOfTheLastSequencer(before);", ""))
+                    .shownBy("StalledPutTest#norCanThat*"));
 
     private CopyMutations() {}
 }

@@ -11,6 +11,7 @@ import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Fate;
 import io.tidemark.simulation.world.Hold;
+import io.tidemark.timeline.log.SlotCopies;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import java.time.Duration;
@@ -142,62 +143,58 @@ class StalledPutTest {
             assertThat(endsWithin(story, purge, 8)).isFalse();
             stall.end();
             story.outcomeOf(purge);
-            assertThat(story.cluster.stores(stall.slot)).isFalse();
+            assertThat(holdsRecords(story, stall.slot)).isFalse();
         });
     }
 
     @Test
-    void aPurgeWaitsForALateDraftOrCopy() {
-        for (String name : List.of("/drafts/", "/copies/0")) {
+    void aPutThatIsOnItsWayCannotLandAfterAPurge() {
+        for (String name : List.of("/slots/", "/drafts/", "/copies/0")) {
             tell(story -> {
                 Hold put = story.hold(call -> call.writes() && call.subject().contains(name));
                 story.write(row(2, "a"));
                 String late = put.awaitCaught(story.client.process()).subject();
+                story.client.execute(new Clean(0L, true));
+                story.write(row(3, "a"));
+                story.client.execute(new Clean(0L, true));
 
-                CompletableFuture<?> purge = story.meanwhile(client -> client.execute(new Clean(0L, true)));
-
-                assertThat(endsWithin(story, purge, 8)).isFalse();
+                assertThat(story.cluster.stores(late)).as("its name is taken").isTrue();
                 put.release();
-                story.outcomeOf(purge);
-                assertThat(story.cluster.stores(late)).isFalse();
+                story.client.process().sleep(Duration.ofSeconds(1));
+
+                assertThat(holdsRecords(story, late)).isFalse();
             });
         }
     }
 
     @Test
-    void aDeposedSequencerDeletesADraftThatLandsAfterThePurge() {
+    void norCanThatOfASequencerThatWasLost() {
         tell(story -> {
             Machine first = story.cluster.sequencer();
             Machine other =
                     story.cluster.servers().get(1 - story.cluster.servers().indexOf(first));
             Hold put = story.hold(call -> call.writes() && call.subject().contains("/drafts/"));
-            story.outcomeOf(commit(story, first, 2));
+            CompletableFuture<Long> cutShort = commit(story, first, 2);
             String late = put.awaitCaught(story.client.process()).subject();
             first.process().pause();
             story.outcomeOf(commit(story, other, 3));
             story.client.through(other).execute(new Clean(0L, true));
 
             put.release();
-            first.process().resume();
             story.client.process().sleep(Duration.ofSeconds(1));
 
-            assertThat(story.cluster.stores(late)).isFalse();
+            assertThat(holdsRecords(story, late)).isFalse();
+            first.process().resume();
+            story.outcomeOf(cutShort);
         });
     }
 
-    @Test
-    void theFirstOfTwoPutsOfASlotIsDeletedIfItLandsAfterThePurge() {
-        tell(story -> {
-            Hold put = story.hold(PUT_OF_A_SLOT);
-            story.write(row(2, "a"));
-            String late = put.awaitCaught(story.client.process()).subject();
-            story.client.execute(new Clean(0L, true));
-
-            put.release();
-            story.client.process().sleep(Duration.ofSeconds(1));
-
-            assertThat(story.cluster.stores(late)).isFalse();
-        });
+    private static boolean holdsRecords(Story story, String location) {
+        return story.client
+                .store()
+                .stat(location)
+                .filter(found -> !SlotCopies.isClaim(found.size()))
+                .isPresent();
     }
 
     private static final class Stall {

@@ -1,5 +1,6 @@
 package io.tidemark.store.s3;
 
+import io.tidemark.core.Envelope;
 import io.tidemark.store.OldVersion;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,7 +35,7 @@ record S3Versions(S3Client client, S3Address root) {
     /** While versioning is suspended, a new object takes over this id. */
     private static final String SHARED_ID = "null";
 
-    /** The entries of a key whose latest one is a marker. */
+    /** The entries of a key whose latest one is a marker or a stub. */
     private record Deleted(boolean due, List<ObjectIdentifier> versions, List<ObjectIdentifier> markers) {
         Deleted(boolean due) {
             this(due, new ArrayList<>(), new ArrayList<>());
@@ -108,6 +109,12 @@ record S3Versions(S3Client client, S3Address root) {
                 request -> request.bucket(root.bucket()).prefix(root.key() + folder))) {
             long dueByMillis = deletedByMillis - clockLeadMillis(page);
             // A key's latest entry is listed before its others.
+            for (ObjectVersion version : page.versions()) {
+                if (isStub(version) && !spared.test(locationOf(version.key()))) {
+                    deleted.put(
+                            version.key(), new Deleted(version.lastModified().toEpochMilli() <= dueByMillis));
+                }
+            }
             for (DeleteMarkerEntry marker : page.deleteMarkers()) {
                 if (marker.isLatest() && !spared.test(locationOf(marker.key()))) {
                     deleted.put(marker.key(), new Deleted(marker.lastModified().toEpochMilli() <= dueByMillis));
@@ -119,7 +126,7 @@ record S3Versions(S3Client client, S3Address root) {
             }
             for (ObjectVersion version : page.versions()) {
                 Deleted key = deleted.get(version.key());
-                if (key != null) {
+                if (key != null && !isStub(version)) {
                     key.versions().add(identifier(version.key(), version.versionId()));
                 }
             }
@@ -128,6 +135,11 @@ record S3Versions(S3Client client, S3Address root) {
         }
         eraseAllBut(Set.of(), deleted, left);
         return left.list(folder);
+    }
+
+    /** An envelope with nothing in it stands in for an object that is gone, where its name must stay taken. */
+    private static boolean isStub(ObjectVersion version) {
+        return Boolean.TRUE.equals(version.isLatest()) && version.size() == Envelope.OVERHEAD_BYTES;
     }
 
     /** One of them may go on in the next page, which is asked for by its last entry. */

@@ -20,7 +20,7 @@ public final class SlotCopies {
 
     private static final int FEATURE_LEVEL = 4;
     static final String FOLDER = "copies/";
-    private static final byte[] CLAIM = new Envelope("TMCL", 1).seal(new byte[0]);
+    static final byte[] CLAIM = new Envelope("TMCL", 1).seal(new byte[0]);
 
     private final ObjectStore store;
     private final String folder;
@@ -101,7 +101,7 @@ public final class SlotCopies {
         }
     }
 
-    private String name(long slot) {
+    String name(long slot) {
         return folder + TableLog.digits(slot);
     }
 }

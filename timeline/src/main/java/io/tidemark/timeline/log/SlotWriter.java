@@ -9,7 +9,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -23,6 +25,9 @@ final class SlotWriter {
     /** Soon enough that a locked step with one slow request still ends within a second. */
     private static final Duration OVERDUE = Duration.ofMillis(300);
 
+    /** A store's client gives a try up no sooner, and then makes another unseen. */
+    private static final Duration LONGEST_SINGLE_TRY = Duration.ofSeconds(3);
+
     private static final int PUT_BYTES_PER_MILLI = 5000;
 
     /** Whether no other server had come as far as the slot, by requests that began at that time. */
@@ -35,6 +40,11 @@ final class SlotWriter {
     private final List<WitnessWriter> witnesses;
     private final RightOfWay rightOfWay;
     private final StalledSlots stalled;
+    private final LatePuts late;
+
+    /** Those for the slot that is being written. */
+    private final Queue<CompletableFuture<Boolean>> puts = new ConcurrentLinkedQueue<>();
+
     private volatile OptionalLong lastPutNanos = OptionalLong.empty();
     private volatile @Nullable Look look;
     private OptionalLong lastEndNanos = OptionalLong.empty();
@@ -48,6 +58,7 @@ final class SlotWriter {
         this.ended = ended;
         this.log = timeline.log();
         this.rightOfWay = new RightOfWay(log, scheduler);
+        this.late = log.latePuts();
         this.stalled = log.stalledSlots();
         this.witnesses = log.witnesses().stream()
                 .map(witness -> new WitnessWriter(witness, witness.equals(log.nearWitness()), scheduler, ended))
@@ -74,6 +85,62 @@ final class SlotWriter {
 
     /** Returns false if another server has written to the log, or may have. */
     boolean write(Head before, Head next, byte[] bytes) {
+        boolean deposes =
+                lastPutNanos.isEmpty() && !before.state().leader().url().isEmpty();
+        boolean written = store(before, next, bytes);
+        CompletableFuture<Void> answered = CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new));
+        puts.clear();
+        if (late.mayFollow(next.state())) {
+            if (written && deposes) {
+                markPutsOfTheLastSequencer(before);
+            } else if (!answered.isDone() || answered.isCompletedExceptionally()) {
+                mark(next.slot(), () -> Optional.of(before.token()))
+                        .thenAcceptBoth(answered, (name, _) -> scheduler.start(() -> name.ifPresent(late::unmark)));
+            }
+        }
+        return written;
+    }
+
+    /** It may have been lost in the put of this slot, or before it could mark the one before. */
+    private void markPutsOfTheLastSequencer(Head before) {
+        mark(before.slot() + 1, () -> Optional.of(before.token()));
+        mark(
+                before.slot(),
+                () -> log.read(before.slot())
+                        .map(bytes ->
+                                TableLog.decode(bytes, log.slot(before.slot())).previousToken()));
+    }
+
+    /** Gives the mark's name. */
+    private CompletableFuture<Optional<String>> mark(long slot, Supplier<Optional<String>> previousToken) {
+        long millis = scheduler.nowMillis();
+        CompletableFuture<Optional<String>> marked = scheduler.fork(() -> persistently(
+                () -> Optional.of(previousToken.get().map(token -> late.mark(millis, token, slot))), Optional.empty()));
+        log.holdTrimUntil(marked, slot, scheduler);
+        return marked;
+    }
+
+    /** Notes whether a put may still land. One that failed may, and so may an earlier try of one that took long. */
+    private boolean tracked(CompletableFuture<Boolean> answered, BooleanSupplier put) {
+        long startNanos = scheduler.nanoTime();
+        try {
+            boolean stored = put.getAsBoolean();
+            if (scheduler.since(startNanos).compareTo(LONGEST_SINGLE_TRY) < 0) {
+                answered.complete(true);
+            }
+            return stored;
+        } finally {
+            answered.cancel(false);
+        }
+    }
+
+    private CompletableFuture<Boolean> newPut() {
+        CompletableFuture<Boolean> answered = new CompletableFuture<>();
+        puts.add(answered);
+        return answered;
+    }
+
+    private boolean store(Head before, Head next, byte[] bytes) {
         long slot = next.slot();
         if (rightOfWay.isAsked(before.state().leader().epoch(), !isGapSince(lastEndNanos)) && losesInAPause(slot)) {
             return false;
@@ -170,7 +237,7 @@ final class SlotWriter {
     /** No commit fails for it, since it only saves a successor time. */
     private void putDraft(Head before, byte[] bytes) {
         if (lastDraft.isDone()) {
-            lastDraft = beginBeside(before.slot() + 1, () -> {
+            lastDraft = beginBeside(() -> {
                 stalled.putDraft(before, bytes);
                 return true;
             });
@@ -179,27 +246,12 @@ final class SlotWriter {
     }
 
     private void beginCopy(long slot, byte[] bytes) {
-        lastCopy = beginBeside(slot, () -> log.copies().put(slot, bytes));
+        lastCopy = beginBeside(() -> log.copies().put(slot, bytes));
     }
 
-    /** A draft or a copy that landed after its trim would bring erased values back. Only this server's trims can wait for it. */
-    private CompletableFuture<Boolean> beginBeside(long slot, Supplier<Boolean> put) {
-        long startNanos = scheduler.nanoTime();
-        CompletableFuture<Boolean> answer = scheduler.fork(() -> {
-            boolean stored = put.get();
-            if (stored && scheduler.since(startNanos).compareTo(OVERDUE) >= 0) {
-                scheduler.start(() -> forgetIfTrimmed(slot));
-            }
-            return stored;
-        });
-        log.holdTrimUntil(answer, slot, scheduler);
-        return answer;
-    }
-
-    private void forgetIfTrimmed(long slot) {
-        if (log.isBelowBoundary(slot)) {
-            log.copies().forgetThrough(slot);
-        }
+    private CompletableFuture<Boolean> beginBeside(BooleanSupplier put) {
+        CompletableFuture<Boolean> answered = newPut();
+        return scheduler.fork(() -> tracked(answered, put));
     }
 
     private static Duration overdueFor(byte[] bytes) {
@@ -272,13 +324,16 @@ final class SlotWriter {
                 overdueFor(bytes),
                 () -> (seemsLocked.getAsBoolean() && isDecidedByCopy(slot, bytes)) || tryWrite(slot, bytes)
                         ? Optional.of(true)
-                        : log.stored(slot).map(stored -> Arrays.equals(stored, bytes))));
+                        : log.stored(slot)
+                                .map(stored -> Arrays.equals(stored, bytes))
+                                // A trim may have left a stub.
+                                .or(() -> log.isBelowBoundary(slot) ? Optional.of(false) : Optional.empty())));
     }
 
     /** A slow try may land after its repeat has been trimmed, and would bring erased values back. */
     private boolean tryWrite(long slot, byte[] bytes) {
         long startNanos = scheduler.nanoTime();
-        boolean stored = log.tryWrite(slot, bytes);
+        boolean stored = tracked(newPut(), () -> log.tryWrite(slot, bytes));
         if (stored && scheduler.since(startNanos).compareTo(OVERDUE) >= 0) {
             scheduler.start(() -> log.forgetIfBelowBoundary(slot));
         }
@@ -286,8 +341,7 @@ final class SlotWriter {
     }
 
     private boolean isDecidedByCopy(long slot, byte[] bytes) {
-        return yieldsTrue(
-                beginBeside(slot, () -> stalled.decideByCopy(slot, bytes)), LossCheck.GAP.plus(overdueFor(bytes)));
+        return yieldsTrue(beginBeside(() -> stalled.decideByCopy(slot, bytes)), LossCheck.GAP.plus(overdueFor(bytes)));
     }
 
     private boolean isStoreClaimed() {
@@ -337,9 +391,13 @@ final class SlotWriter {
 
     /** Asks until the store gives an answer, or returns false once closed. */
     private boolean persistently(Supplier<Optional<Boolean>> question) {
+        return persistently(question, false);
+    }
+
+    private <T> T persistently(Supplier<Optional<T>> question, T onceClosed) {
         while (!ended.isDone()) {
             try {
-                Optional<Boolean> answer = question.get();
+                Optional<T> answer = question.get();
                 if (answer.isPresent()) {
                     return answer.get();
                 }
@@ -350,6 +408,6 @@ final class SlotWriter {
             }
             scheduler.sleep(RETRY_PAUSE);
         }
-        return false;
+        return onceClosed;
     }
 }

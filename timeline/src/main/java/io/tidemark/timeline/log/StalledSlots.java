@@ -40,12 +40,13 @@ final class StalledSlots {
     }
 
     void putDraft(Head before, byte[] batch) {
-        store.put(draftName(before), batch);
+        store.putIfAbsent(draftName(before), batch);
     }
 
     Optional<byte[]> draftAfter(Head before) {
         try {
-            return Optional.of(store.get(draftName(before))).filter(Envelope::isIntact);
+            return Optional.of(store.get(draftName(before)))
+                    .filter(bytes -> Envelope.isIntact(bytes) && !SlotCopies.isClaim(bytes.length));
         } catch (MissingObjectException absent) {
             return Optional.empty();
         }
@@ -87,6 +88,10 @@ final class StalledSlots {
     }
 
     private String draftName(Head before) {
-        return drafts + before.token() + "-" + TableLog.digits(before.slot() + 1);
+        return draftName(before.token(), before.slot() + 1);
+    }
+
+    String draftName(String previousToken, long slot) {
+        return drafts + previousToken + "-" + TableLog.digits(slot);
     }
 }

@@ -16,12 +16,14 @@ import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.state.PackedFiles;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
+import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -227,18 +229,23 @@ public final class TableLog {
         stalledSlots().fillHolesThrough(checkpointSlot);
         mendLastBoundary(checkpointSlot);
         raiseBoundaryAbove(checkpointSlot);
-        store.delete(slotsAfter(afterSlot, Integer.MAX_VALUE)
-                .filter(location -> number(location) <= checkpointSlot)
+        awaitPutsThrough(checkpointSlot);
+        List<ObjectInfo> trimmed = store.listAfter(slots, slot(afterSlot), Integer.MAX_VALUE).stream()
+                .filter(found -> number(found.location()) <= checkpointSlot)
+                .toList();
+        Set<String> stubs = latePuts().leaveStubs(afterSlot, checkpointSlot, trimmed);
+        store.delete(trimmed.stream()
+                .map(ObjectInfo::location)
+                .filter(location -> !stubs.contains(location))
                 .toList());
         pages.trim(checkpointSlot, thorough);
-        awaitPutsThrough(checkpointSlot);
         copies().forgetThrough(checkpointSlot);
         store.delete(listed(checkpoints)
                 .filter(location -> slotOf(location) < checkpointSlot)
                 .toList());
     }
 
-    /** For the put of a slot's draft or copy, which may outlast its commit. */
+    /** For the put of a {@linkplain LatePuts mark}, which no commit waits for. */
     void holdTrimUntil(CompletableFuture<?> put, long slot, Scheduler scheduler) {
         OpenPut open = new OpenPut(slot, () -> scheduler.await(put.handle((_, _) -> true)));
         openPuts.add(open);
@@ -304,7 +311,8 @@ public final class TableLog {
      * any state that the log holds. False too if there are more slots than the caller would read.
      */
     public boolean holdsOnly(Predicate<Change> test, int mostSlots) {
-        List<Long> kept = Stream.concat(listed(slots).map(TableLog::number), stalledSlots().holes().stream())
+        List<Long> kept = Stream.concat(
+                        slotsAfter(0, Integer.MAX_VALUE).map(TableLog::number), stalledSlots().holes().stream())
                 .distinct()
                 .sorted()
                 .toList();
@@ -349,6 +357,10 @@ public final class TableLog {
 
     StalledSlots stalledSlots() {
         return new StalledSlots(store, this);
+    }
+
+    LatePuts latePuts() {
+        return new LatePuts(store, this);
     }
 
     /** The highest slot that is known to have been decided. */
@@ -412,7 +424,7 @@ public final class TableLog {
 
     Optional<byte[]> stored(long slot) {
         try {
-            return Optional.of(store.get(slot(slot)));
+            return Optional.of(store.get(slot(slot))).filter(bytes -> !Arrays.equals(bytes, SlotCopies.CLAIM));
         } catch (MissingObjectException absent) {
             return Optional.empty();
         }
@@ -428,7 +440,7 @@ public final class TableLog {
     }
 
     boolean exists(long slot) {
-        return store.stat(slot(slot)).isPresent();
+        return store.stat(slot(slot)).filter(found -> !LatePuts.isStub(found)).isPresent();
     }
 
     /** Zero if there is none after that one. */
@@ -440,7 +452,9 @@ public final class TableLog {
     }
 
     private Stream<String> slotsAfter(long slot, int limit) {
-        return store.listAfter(slots, slot(slot), limit).stream().map(ObjectInfo::location);
+        return store.listAfter(slots, slot(slot), limit).stream()
+                .filter(found -> !LatePuts.isStub(found))
+                .map(ObjectInfo::location);
     }
 
     List<Change> changes(long slot, byte[] bytes) {

@@ -1,0 +1,17 @@
+# A late put brought an erased value back
+
+The network held the put of a slot, its repeat went through, and the server was killed. After a purge the name was free again, and the first put landed with an erased key in it (`stores/97`). Until then only the sender deleted such an object, or made its own trims wait.
+
+| Option | Verdict |
+| --- | --- |
+| A purge waits for a request's lifetime | It would take a quarter of an hour. |
+| Every trimmed slot, draft and copy leaves a stub | Three more puts for each commit. Ordinary trims need them too, since the purge may come later. |
+| **Stubs only where a put got no answer** | Chosen. A trim makes one more listing, and a commit nothing more. |
+
+A sequencer marks a slot if any of its puts is open, has failed or took 3 s when the slot is done, and takes the mark back if all are answered in time. Without that, a slow store would get stubs for every slot. A successor marks its fence's slot and the one before, unless the last sequencer left in order. Drafts are now conditional too. Stubs go once a mark is an hour newer than theirs.
+
+**What we nearly missed.** In a versioned bucket a stub leaves the slot's old version behind with no delete marker, and erasure looked only for markers. It now takes a stub for one. And a paused sequencer that met a stub would have asked for ever whose the slot was.
+
+**Left.** Nodes of 0.5.0 would take a stub for damage, so this begins at level 6. A put can still land if the SDK repeated it unseen within 3 s while a proxy kept the first try, or if the server died within a round trip of a later slot, before its mark. The next thorough trim deletes it.
+
+**Tests.** `StalledPutTest.aPutThatIsOnItsWayCannotLandAfterAPurge` and the next, with the mutations `late-put-marked` and `lost-puts-marked`; `S3StoreTest.whatAStubHasReplaced…`.
