@@ -1,8 +1,10 @@
 package io.tidemark.iceberg.follow;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
@@ -26,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.catalog.SessionCatalog;
@@ -44,11 +47,12 @@ import software.amazon.awssdk.regions.Region;
 /** Reads one place that a catalog has named: with the credentials that it vends, or with the node's own if it vends none. */
 final class NamedPlace extends ForwardingStore {
     private static final String KEY = "s3.access-key-id";
+    private static final String ENDPOINT = "s3.endpoint";
     private static final Duration LONGEST_USE = Duration.ofMinutes(10);
     private static final Duration SHORTEST_USE = Duration.ofSeconds(1);
 
     /** @param configs by the prefix that each is for, of which one is empty */
-    private record Access(Map<String, Map<String, String>> configs, long sinceNanos) {
+    private record Access(String catalog, Map<String, Map<String, String>> configs, long sinceNanos) {
         String prefixOf(String location) {
             return configs.keySet().stream()
                     .filter(location::startsWith)
@@ -162,19 +166,64 @@ final class NamedPlace extends ForwardingStore {
         Access current = Objects.requireNonNull(access);
         String prefix = current.prefixOf(location);
         Map<String, String> config = current.configOf(prefix);
-        String endpoint = config.get("s3.endpoint");
+        String endpoint = config.get(ENDPOINT);
         String region = config.getOrDefault("client.region", config.get("s3.region"));
-        return !config.containsKey(KEY)
-                ? inner
-                : clients.computeIfAbsent(
-                        Arrays.asList(prefix, endpoint, region),
-                        _ -> new S3Store(
-                                new S3Address(
-                                        Locations.bucketOf(place), "", endpoint == null ? null : URI.create(endpoint)),
-                                client -> {
-                                    client.credentialsProvider(() -> credentials(prefix));
-                                    Optional.ofNullable(region).map(Region::of).ifPresent(client::region);
-                                }));
+        boolean vended = config.containsKey(KEY);
+        if (!vended && endpoint == null) {
+            return inner;
+        }
+        if (!vended && !mayGetOwnCredentials(Objects.requireNonNull(endpoint), current.catalog)) {
+            return explainingDenials(location, endpoint, current.catalog);
+        }
+        return clients.computeIfAbsent(
+                Arrays.asList(vended ? prefix : null, endpoint, region),
+                _ -> new S3Store(
+                        new S3Address(Locations.bucketOf(place), "", endpoint == null ? null : URI.create(endpoint)),
+                        client -> {
+                            if (vended) {
+                                client.credentialsProvider(() -> credentials(prefix));
+                            }
+                            Optional.ofNullable(region).map(Region::of).ifPresent(client::region);
+                        }));
+    }
+
+    private boolean mayGetOwnCredentials(String endpoint, String catalog) {
+        return mayGetOwnCredentials(endpoint, Objects.requireNonNull(catalogs.get(catalog)));
+    }
+
+    /** Only what the operator wrote into a trusted catalog's file counts: an endpoint, or else the catalog's own host. */
+    static boolean mayGetOwnCredentials(String endpoint, Map<String, String> file) {
+        if (file.get(ENDPOINT) instanceof String allowed) {
+            return Locations.asFolder(allowed).equals(Locations.asFolder(endpoint));
+        }
+        URI named = URI.create(endpoint);
+        URI catalog = URI.create(file.getOrDefault(CatalogProperties.URI, ""));
+        return named.getHost() instanceof String host
+                && host.equalsIgnoreCase(catalog.getHost())
+                && ("https".equals(named.getScheme()) || "http".equals(catalog.getScheme()));
+    }
+
+    /** The node's own store may be the same one by another name. */
+    private ObjectStore explainingDenials(String location, String endpoint, String catalog) {
+        return new ForwardingStore(inner) {
+            @Override
+            protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+                try {
+                    return request.get();
+                } catch (TidemarkException e) {
+                    if (!StoreFault.is(StoreFault.Kind.DENIED, e)) {
+                        throw e;
+                    }
+                    throw new DamagedObjectException(
+                            location,
+                            "access to it is denied at the nodes' own endpoint. The catalog '" + catalog + "' names "
+                                    + endpoint
+                                    + ", and vends no keys. To let the nodes use their own credentials there, put "
+                                    + ENDPOINT + "=" + endpoint + " into its file.",
+                            e);
+                }
+            }
+        };
     }
 
     private AwsCredentials credentials(String prefix) {
@@ -201,7 +250,7 @@ final class NamedPlace extends ForwardingStore {
                             .mapToLong(end -> (Long.parseLong(end) - scheduler.nowMillis()) / 2)
                             .min()
                             .orElse(Long.MAX_VALUE);
-                    Access fresh = new Access(configs, scheduler.nanoTime());
+                    Access fresh = new Access(table.catalog(), configs, scheduler.nanoTime());
                     renewNanos = fresh.sinceNanos
                             + Duration.ofMillis(Math.clamp(halfLife, SHORTEST_USE.toMillis(), LONGEST_USE.toMillis()))
                                     .toNanos();
