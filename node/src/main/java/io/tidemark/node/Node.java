@@ -49,6 +49,7 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.KnownFolder;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Recollection;
 import io.tidemark.store.Reserve;
 import io.tidemark.store.StoreProbe;
 import io.tidemark.store.cache.DiskCache;
@@ -170,7 +171,9 @@ public final class Node implements AutoCloseable {
             stops.push(opened::close);
             return opened;
         });
-        storeWait.until(cluster::acquire);
+        storeWait.until(() -> cluster.acquire(() -> options.role.serves()
+                ? new Eras(cluster, scheduler).recollectionIn(options.notesDir())
+                : Recollection.NOT_KEPT));
         AtomicReference<BooleanSupplier> hasAServer = new AtomicReference<>(() -> false);
         cluster.keepRenewing(() -> options.role.serves()
                 || !Objects.requireNonNull(hasAServer.get()).getAsBoolean());

@@ -139,7 +139,8 @@ public final class ClusterStore implements ObjectStore {
     }
 
     /** For a node, before any other use. Throws {@code invalid} if a store is another main store's. */
-    public void acquire() {
+    public void acquire(Supplier<Recollection> recollection) {
+        tenancies.consult(recollection);
         if (health.hasFurtherStores()) {
             retirements.renew();
         }
@@ -381,9 +382,20 @@ public final class ClusterStore implements ObjectStore {
             return read.get();
         } catch (StoreFault fault) {
             throw fault.kind() == StoreFault.Kind.DENIED && Locations.isUri(location)
-                    ? new DamagedObjectException(location, "access to it is denied. " + fault.getMessage(), fault)
+                    ? new DamagedObjectException(
+                            location,
+                            "access to it is denied. " + fault.getMessage() + whereItWasSought(location, fault),
+                            fault)
                     : fault.ofReading(location, uriOf(location));
         }
+    }
+
+    private String whereItWasSought(String uri, StoreFault denial) {
+        return !S3Errors.deniesWhatIsThere(denial) && plain(holder(uri)) instanceof S3Store s3
+                ? ". The nodes looked for that bucket at " + s3.endpoint()
+                        + ". A REST catalog's tables can be at another"
+                        + " endpoint, if its file has tidemark.allow-places=true and s3.endpoint=URL, and no --allow covers them."
+                : "";
     }
 
     /** The holder, for a request. */

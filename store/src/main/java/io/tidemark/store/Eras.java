@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -102,15 +103,28 @@ public final class Eras {
      */
     public Era join(Path dir, BooleanSupplier remembersAnEra) {
         ObjectStore disk = new FolderStore(dir);
-        String cluster = HexFormat.of().formatHex(store.get(LayoutDescriptor.CLAIM)) + "\n";
-        boolean wentBack = noteOn(disk)
-                .filter(note -> note.startsWith(cluster + CANARIES))
-                .filter(note -> hasGoneBackFrom(note.substring(cluster.length()), latest()))
+        String cluster = headOfNotes();
+        boolean wentBack = noteOn(disk, cluster)
+                .filter(note -> hasGoneBackFrom(note, latest()))
                 .isPresent();
         Era era =
                 settle(wentBack ? Evidence.REMEMBERED : Evidence.NONE, () -> wentBack || remembersAnEra.getAsBoolean());
         keepNote = note -> disk.put(NOTE, (cluster + note).getBytes(StandardCharsets.UTF_8));
         return joined(era);
+    }
+
+    /** @param dir a server's own folder, if it has one */
+    public Recollection recollectionIn(@Nullable Path dir) {
+        return Optional.ofNullable(dir)
+                        .flatMap(own -> noteOn(new FolderStore(own), headOfNotes()))
+                        .filter(note -> !hasGoneBackFrom(note, latest()))
+                        .isPresent()
+                ? Recollection.OF_THIS_STORE
+                : Recollection.NONE;
+    }
+
+    private String headOfNotes() {
+        return HexFormat.of().formatHex(store.get(LayoutDescriptor.CLAIM)) + "\n";
     }
 
     /**
@@ -168,9 +182,11 @@ public final class Eras {
         return entry.canary() + "\n" + entry.era().firstInstant();
     }
 
-    private static Optional<String> noteOn(ObjectStore disk) {
+    private static Optional<String> noteOn(ObjectStore disk, String cluster) {
         try {
-            return Optional.of(new String(disk.get(NOTE), StandardCharsets.UTF_8));
+            return Optional.of(new String(disk.get(NOTE), StandardCharsets.UTF_8))
+                    .filter(note -> note.startsWith(cluster + CANARIES))
+                    .map(note -> note.substring(cluster.length()));
         } catch (TidemarkException none) {
             return Optional.empty();
         }

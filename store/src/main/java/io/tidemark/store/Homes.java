@@ -38,7 +38,14 @@ final class Homes {
     }
 
     boolean isInUseHere() {
-        return newest.filter(home -> main.isAt(home.main())).isPresent();
+        return newest.filter(home -> main.mayBeAt(home.main())).isPresent();
+    }
+
+    /** Whether the newest record says all that {@link #settle} would. */
+    boolean isSettledOn(StoreConfig config) {
+        return newest.filter(home -> main.lookAt(home.main()) == StorePlace.Sighting.ITSELF)
+                        .isPresent()
+                && layout().orElseThrow().addresses().equals(config.addresses());
     }
 
     void requireLayout(StoreConfig config) {

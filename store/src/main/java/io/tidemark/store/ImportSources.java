@@ -2,7 +2,7 @@ package io.tidemark.store;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.store.s3.S3Address;
-import io.tidemark.store.s3.S3Clients;
+import io.tidemark.store.s3.S3Endpoint;
 import io.tidemark.store.s3.S3Store;
 import java.net.URI;
 import java.nio.file.Path;
@@ -48,7 +48,7 @@ final class ImportSources implements AutoCloseable {
         URI endpoint = place.endpoint();
         if (endpoint != null
                 && !endpoint.equals(
-                        S3Clients.endpointOrDefault(sourceOf(place.bucket()).endpoint()))) {
+                        S3Endpoint.of(sourceOf(place.bucket()).endpoint()).uri())) {
             throw ErrorCode.INVALID.error(
                     "Cannot allow imports from " + address + ": the cluster reads that bucket from"
                             + " another endpoint. Use a bucket of one of its stores, or one at the main store's endpoint.");

@@ -38,7 +38,8 @@ record KnownAddresses(StorePlace main, ObjectStore holder, String folder) {
     private boolean leadsHere(ObjectInfo entry) {
         try {
             ByteBuffer address = FORMAT.open(holder.get(entry.location()), entry.location());
-            return main.isAt(URI.create(StandardCharsets.UTF_8.decode(address).toString()));
+            return main.lookAt(URI.create(StandardCharsets.UTF_8.decode(address).toString()))
+                    == StorePlace.Sighting.ITSELF;
         } catch (DamagedObjectException unreadable) {
             return false;
         }

@@ -10,7 +10,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.health.WatchedStore;
 import io.tidemark.store.s3.S3Address;
-import io.tidemark.store.s3.S3Clients;
+import io.tidemark.store.s3.S3Endpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -138,14 +138,14 @@ final class LayoutDescriptor {
 
     private static void requireDistinct(StoreConfig config) {
         List<URI> addresses = config.addresses();
-        Map<String, Optional<URI>> endpoints = new HashMap<>();
+        Map<String, S3Endpoint> endpoints = new HashMap<>();
         for (URI address : addresses) {
             if (Collections.frequency(addresses, address) > 1) {
                 throw ErrorCode.INVALID.error("Invalid store layout: " + address + " is named twice");
             }
             if (Locations.isS3Uri(address.toString())) {
                 S3Address place = S3Address.parse(address.toString());
-                Optional<URI> endpoint = Optional.ofNullable(S3Clients.endpointOrDefault(place.endpoint()));
+                S3Endpoint endpoint = S3Endpoint.of(place.endpoint());
                 if (!endpoints
                         .computeIfAbsent(place.bucket(), bucket -> endpoint)
                         .equals(endpoint)) {

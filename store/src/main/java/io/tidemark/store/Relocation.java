@@ -68,7 +68,8 @@ record Relocation(StoreConfig wanted, Function<URI, ObjectStore> stores, Schedul
 
     private void requireMovable(StoreConfig last, URI from, URI to) {
         Optional<Owner> ofTarget = ownerOf(stores.apply(to));
-        boolean isCopy = ofTarget.filter(owner -> place(to).isAt(owner.store())).isEmpty();
+        boolean isCopy =
+                ofTarget.filter(owner -> place(to).mayBeAt(owner.store())).isEmpty();
         if (ofTarget.filter(this::isThisMainStore).isPresent()) {
             if (isCopy) {
                 throw refuse(last, IN_USE);
@@ -111,7 +112,7 @@ record Relocation(StoreConfig wanted, Function<URI, ObjectStore> stores, Schedul
     }
 
     private boolean isThisMainStore(Owner owner) {
-        return place(wanted.main()).isAt(owner.main().address());
+        return place(wanted.main()).mayBeAt(owner.main().address());
     }
 
     private StorePlace place(URI address) {

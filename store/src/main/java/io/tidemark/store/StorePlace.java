@@ -5,7 +5,7 @@ import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.s3.S3Address;
-import io.tidemark.store.s3.S3Clients;
+import io.tidemark.store.s3.S3Endpoint;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -16,8 +16,12 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
-/** One of a cluster's stores, which can tell itself from its copies. They have the same claim, but not what it has just been given. */
-record StorePlace(URI address, ObjectStore store, Scheduler scheduler, Mounts mounts) {
+/**
+ * One of a cluster's stores, which can tell itself from its copies. They have the same claim, but not what it has just been given.
+ *
+ * @param fullAddress with the endpoint that this process uses, which another's environment may not name
+ */
+record StorePlace(URI address, URI fullAddress, ObjectStore store, Scheduler scheduler, Mounts mounts) {
     static final String MARKS = LayoutDescriptor.FOLDER + "marks/";
 
     /** Holds {@code envelope("TMOR", 1, utf8(the claim's arrival))}, as of when this bucket last owned all its further stores. */
@@ -32,16 +36,17 @@ record StorePlace(URI address, ObjectStore store, Scheduler scheduler, Mounts mo
         this(address, store, scheduler, Mounts.OF_THIS_MACHINE);
     }
 
+    StorePlace(URI address, ObjectStore store, Scheduler scheduler, Mounts mounts) {
+        this(address, fullAddressOf(address), store, scheduler, mounts);
+    }
+
     enum Sighting {
         ITSELF,
+        /** A {@linkplain #isVague vague} address leads here, as it would in a copy's own environment. */
+        PERHAPS_ITSELF,
         A_COPY,
         /** Or nothing that this process can reach. */
         NOTHING
-    }
-
-    /** With the endpoint that this process uses, which another's environment may not name. */
-    URI fullAddress() {
-        return fullAddressOf(address);
     }
 
     static URI fullAddressOf(URI address) {
@@ -49,7 +54,19 @@ record StorePlace(URI address, ObjectStore store, Scheduler scheduler, Mounts mo
             return address;
         }
         S3Address s3 = S3Address.parse(address.toString());
-        return URI.create(new S3Address(s3.bucket(), s3.key(), S3Clients.endpointOrDefault(s3.endpoint())).toString());
+        return URI.create(new S3Address(
+                        s3.bucket(), s3.key(), S3Endpoint.of(s3.endpoint()).uri())
+                .toString());
+    }
+
+    /**
+     * Whether this process takes a recorded address elsewhere than its author may have meant. One with no endpoint stood for AWS,
+     * or up to release 0.5.0 for whatever a profile named.
+     */
+    static boolean isVague(URI recorded) {
+        return Locations.isS3Uri(recorded.toString())
+                && S3Address.parse(recorded.toString()).endpoint() == null
+                && !S3Endpoint.of(null).isAws();
     }
 
     static boolean shareAnEndpoint(URI one, URI other) {
@@ -139,12 +156,19 @@ record StorePlace(URI address, ObjectStore store, Scheduler scheduler, Mounts mo
         return store.stat(MARKS + mark).isPresent();
     }
 
-    boolean isAt(URI other) {
-        return lookAt(other) == Sighting.ITSELF;
+    /** For callers that refuse something if so. */
+    boolean mayBeAt(URI other) {
+        Sighting there = lookAt(other);
+        return there == Sighting.ITSELF || there == Sighting.PERHAPS_ITSELF;
     }
 
     /** Only reads at the other address. */
-    Sighting lookAt(URI other) {
+    Sighting lookAt(URI recorded) {
+        Sighting there = lookAtFull(fullAddressOf(recorded));
+        return there == Sighting.ITSELF && isVague(recorded) ? Sighting.PERHAPS_ITSELF : there;
+    }
+
+    private Sighting lookAtFull(URI other) {
         if (other.equals(fullAddress())) {
             return Sighting.ITSELF;
         }

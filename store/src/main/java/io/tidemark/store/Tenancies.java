@@ -84,10 +84,7 @@ final class Tenancies {
             }
         });
         LayoutDescriptor.recordEncryption(config, main.store());
-        if (!homes.isInUseHere()
-                || homes.layout()
-                        .filter(last -> last.addresses().equals(config.addresses()))
-                        .isEmpty()) {
+        if (!homes.isSettledOn(config)) {
             homes.settle(config);
         }
         if (attempts.values().stream().allMatch(attempt -> attempt.isDone() && !attempt.isCompletedExceptionally())) {
@@ -98,6 +95,11 @@ final class Tenancies {
                 LOG.debug("Cannot note the main store's origin: {}", e.getMessage());
             }
         }
+    }
+
+    /** For a node, before {@link #acquire}. It is asked only where the stores cannot tell an original from its copy. */
+    void consult(Supplier<Recollection> recollection) {
+        byAddress.values().forEach(tenancy -> tenancy.consult(recollection));
     }
 
     /** For a move, which must not be recorded while any store may still be refused. */

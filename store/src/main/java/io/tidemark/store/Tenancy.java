@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,7 @@ final class Tenancy {
     private static final Duration LEASE = Duration.ofSeconds(4);
     private static final Duration BID_WAIT = Duration.ofSeconds(6);
     private static final Duration BIDDER_CHECK = Duration.ofSeconds(1);
+    private static final Duration ANSWER_CHECK = Duration.ofMillis(250);
 
     /** @param newest the newest record, if that is the owner's */
     private record Lease(Owner owner, Optional<ObjectInfo> newest, long sinceNanos) {}
@@ -41,6 +43,7 @@ final class Tenancy {
     private volatile @Nullable Lease lease;
     private volatile @Nullable String loss;
     private volatile boolean offered;
+    private volatile Supplier<Recollection> recollection = () -> Recollection.NONE;
 
     Tenancy(StorePlace main, StorePlace further, Runnable checkClaim, Scheduler scheduler) {
         this.main = main;
@@ -58,6 +61,10 @@ final class Tenancy {
 
     void offer() {
         offered = true;
+    }
+
+    void consult(Supplier<Recollection> ofThisNode) {
+        recollection = ofThisNode;
     }
 
     /** Throws {@code invalid} if the store is another main store's. */
@@ -139,6 +146,10 @@ final class Tenancy {
                 records.append(listed, newRecord(true));
             } else if (owner.get().main().equals(here) || isOwnUnderAnotherName(owner.get())) {
                 return owner.get();
+            } else if (!offered && isKnownOnlyVaguely(owner.get())) {
+                if (provesToBe(listed, owner.get())) {
+                    recordOwnAddress(owner.get());
+                }
             } else {
                 requireRightToBid(owner.get());
                 Optional<Owner> won = bid(listed, owner.get());
@@ -158,13 +169,67 @@ final class Tenancy {
             return false;
         }
         Sighting there = main.lookAt(owner.main().address());
-        if (there == Sighting.A_COPY && further.lookAt(owner.store()) == Sighting.ITSELF) {
+        if (there == Sighting.A_COPY && further.mayBeAt(owner.store())) {
             throw refuse(
                     owner,
                     "is still there",
                     "stop that one's nodes and delete its " + LayoutDescriptor.CLAIM + ", which retires it");
         }
         return there == Sighting.ITSELF;
+    }
+
+    private boolean isKnownOnlyVaguely(Owner owner) {
+        return StorePlace.isVague(owner.main().address())
+                && main.mayBeAt(owner.main().address());
+    }
+
+    /**
+     * Makes a bid with no mark, which a running node of the owner takes for a stranger's. It turns that down with a new mark in
+     * its own main store, and so shows whether that is this one. Returns false if another record came in between.
+     */
+    private boolean provesToBe(List<ObjectInfo> before, Owner owner) {
+        if (StorePlace.shareAnEndpoint(owner.main().address(), owner.store())
+                && StorePlace.shareAnEndpoint(main.fullAddress(), further.fullAddress())) {
+            // Both stores are the originals, or both are copies.
+            return true;
+        }
+        if (records.read(before.get(0)).settled()) {
+            records.append(before, new Owner(main.asMain(), further.fullAddress(), scheduler.uniqueName(), false));
+        }
+        Owner answer = owner;
+        for (long start = scheduler.nanoTime(); scheduler.since(start).compareTo(BID_WAIT) < 0; ) {
+            scheduler.sleep(ANSWER_CHECK);
+            answer = records.owner(records.list()).orElse(owner);
+            if (!answer.main().equals(owner.main())) {
+                return false;
+            }
+            if (!answer.equals(owner) && main.has(answer.mark())) {
+                return true;
+            }
+        }
+        if (!answer.equals(owner)) {
+            throw refuse(owner, "has nodes that are running at another endpoint", "stop those nodes");
+        }
+        return switch (recollection.get()) {
+            case OF_THIS_STORE -> true;
+            case NOT_KEPT ->
+                throw ErrorCode.UNAVAILABLE.error(
+                        "Cannot use " + further.address() + " until a server has shown that it is this main store's");
+            case NONE ->
+                throw lose("Cannot use " + further.address() + " with " + main.fullAddress()
+                        + ": it belongs to the main store " + owner.main().address()
+                        + ", whose endpoint is not on record, so this one may be a copy. If it is the original, first start a"
+                        + " server that still has its --dir, or run: tidemark restored --take-stores '" + main.address()
+                        + "'");
+        };
+    }
+
+    /** The owner's running nodes find the record's mark, and go on. */
+    private void recordOwnAddress(Owner vague) {
+        List<ObjectInfo> listed = records.list();
+        if (records.owner(listed).filter(now -> now.main().equals(vague.main())).isPresent()) {
+            records.append(listed, newRecord(true));
+        }
     }
 
     private void requireRightToBid(Owner owner) {
@@ -200,7 +265,7 @@ final class Tenancy {
         boolean inOneService = StorePlace.shareAnEndpoint(owner.main().address(), owner.store())
                 && StorePlace.shareAnEndpoint(main.fullAddress(), further.fullAddress());
         return main.isNamedLike(owner.main().address())
-                && !further.isAt(owner.store())
+                && !further.mayBeAt(owner.store())
                 && (inOneService || !whereabouts.knowTheFurtherStore());
     }
 

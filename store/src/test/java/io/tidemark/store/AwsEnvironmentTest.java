@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -44,6 +45,8 @@ class AwsEnvironmentTest {
         public static void main(String[] arguments) {
             try (ObjectStore store = Stores.openPlain(URI.create("s3://bucket"))) {
                 System.out.println(new String(store.get("key"), StandardCharsets.UTF_8));
+                System.out.println(
+                        "at " + StorePlace.fullAddressOf(URI.create("s3://bucket")) + " on " + store.endpointOf("key"));
             }
         }
     }
@@ -100,6 +103,18 @@ class AwsEnvironmentTest {
                 "{\"accessToken\": \"signed-in\", \"expiresAt\": \"2099-01-01T00:00:00Z\"}");
 
         assertThat(read(profiles, Map.of())).contains("Credential=FROM-SSO/");
+    }
+
+    @Test
+    void knowsTheEndpointOfAProfileAndOfItsServicesSection() throws Exception {
+        String keys = "[default]\naws_access_key_id = KEY\naws_secret_access_key = secret\n";
+        for (String named :
+                List.of("endpoint_url = %s\n", "services = own\n[services own]\ns3 =\n  endpoint_url = %s\n")) {
+            assertThat(read(
+                            keys + named.replace("%s", endpoint()),
+                            Map.of("AWS_ENDPOINT_URL", "", "AWS_USE_FIPS_ENDPOINT", "true")))
+                    .contains("at s3://bucket/?endpoint=" + endpoint() + " on Optional[127.0.0.1]");
+        }
     }
 
     /** With no credentials either, nothing could be sent if it did guess. */

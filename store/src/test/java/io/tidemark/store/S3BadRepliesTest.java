@@ -376,6 +376,42 @@ class S3BadRepliesTest {
     }
 
     @Test
+    void everyWriteHasItsChecksumInAHeaderAndNoTrailer() {
+        play(EMPTY);
+        store.putIfAbsent("key", new byte[1]);
+        assertThat(lastRequest.getFirst("x-amz-checksum-crc32")).isEqualTo("0gLvjQ==");
+        assertThat(lastRequest.getFirst("x-amz-content-sha256")).matches("\\p{XDigit}{64}");
+
+        store.put("key", new byte[1]);
+        assertThat(lastRequest.getFirst("x-amz-checksum-crc32c")).isEqualTo("Un1TUQ==");
+        assertThat(requests).noneMatch(headers -> headers.containsKey("x-amz-trailer"));
+    }
+
+    @Test
+    void aDeletionHasAContentMd5() {
+        play(xml(200, "<DeleteResult/>"));
+        store.delete(List.of("key"));
+        assertThat(lastRequest.getFirst("Content-MD5")).isNotBlank();
+    }
+
+    @Test
+    void anObjectThatGoesBetweenTwoLooksIsAbsent() {
+        Reply firstByte = new Reply(206, "bytes 0-0/4", 1, "a");
+        Reply gone = xml(404, "<Error><Code>NoSuchKey</Code></Error>");
+        headStatus = 404;
+
+        play(firstByte, gone);
+        assertThat(store.arrivalOf("key")).isEmpty();
+        play(firstByte, gone);
+        assertThat(store.modifiedAt("s3://lake/manifest")).isEmpty();
+        play(xml(416, "<Error><Code>InvalidRange</Code></Error>"), gone);
+        assertThat(store.stat("log/empty")).isEmpty();
+
+        play(firstByte, new Reply(404, null, 0, ""));
+        assertFails(ErrorCode.UNAVAILABLE, "404", () -> store.arrivalOf("key"));
+    }
+
+    @Test
     void aCopyCountsOnlyWithItsResult() {
         play(EMPTY, xml(200, "<CopyObjectResult><ETag>e</ETag></CopyObjectResult>"));
         assertThat(store.copyWithin(new ObjectInfo("key", 4, "tag"), "copy")).isTrue();

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class TenancyTest {
     private static final String FILE = "tables/t/work/file";
+    private static final String ENDPOINT_PROPERTY = "aws.endpointUrlS3";
 
     /** Time passes only while a newcomer waits. */
     private final class Clock implements Scheduler {
@@ -388,6 +389,79 @@ class TenancyTest {
         new Tenancy(elsewhere, shared, () -> {}, clock).require();
     }
 
+    @Test
+    void aCopyAtTheEnvironmentsEndpointIsRefusedWhileAnOwnerWithNoRecordedEndpointRuns() {
+        VagueOwner owner = new VagueOwner();
+        Tenancy copy = owner.successor(owner.copy(), Recollection.OF_THIS_STORE);
+        duringABid = owner.running::renew;
+
+        assertFails(ErrorCode.INVALID, "running at another endpoint", copy::require);
+        owner.running.renew();
+    }
+
+    @Test
+    void suchAnOwnersRunningNodeShowsANewOneThatItHasTheOriginal() {
+        VagueOwner owner = new VagueOwner();
+        ObjectStore copy = owner.copy();
+        duringABid = owner.running::renew;
+
+        owner.successor(owner.objects, Recollection.NONE).require();
+
+        owner.running.renew();
+        duringABid = () -> {};
+        assertFails(ErrorCode.INVALID, "--take-stores", owner.successor(copy, 2, Recollection.OF_THIS_STORE)::require);
+    }
+
+    @Test
+    void onceSuchAnOwnerHasStoppedOnlyAServerThatRemembersItCanTell() {
+        VagueOwner owner = new VagueOwner();
+
+        assertFails(ErrorCode.INVALID, "may be a copy", owner.successor(owner.copy(), Recollection.NONE)::require);
+        Tenancy worker = owner.successor(owner.objects, Recollection.NOT_KEPT);
+        assertFails(ErrorCode.UNAVAILABLE, "until a server", worker::require);
+
+        owner.successor(owner.objects, Recollection.OF_THIS_STORE).require();
+        worker.require();
+    }
+
+    /** A main bucket whose node has recorded no endpoint, as one on AWS does, or one of release 0.5.0 that has it from a profile. */
+    private final class VagueOwner {
+        private final URI address = StoreConfig.address("s3://main/");
+        private final ObjectStore objects = new MemoryStore();
+        private final StorePlace shared = bucket("data", 3, new MemoryStore());
+        private final Tenancy running;
+
+        VagueOwner() {
+            objects.put(LayoutDescriptor.CLAIM, new byte[1]);
+            running = new Tenancy(
+                    new StorePlace(address, address, objects, clock, Mounts.OF_THIS_MACHINE), shared, () -> {}, clock);
+            running.require();
+        }
+
+        /** Of its disk, so the claim is the same in every way. */
+        ObjectStore copy() {
+            return new ForwardingStore(new MemoryStore()) {
+                @Override
+                protected ObjectStore holder(String location) {
+                    return location.equals(LayoutDescriptor.CLAIM) ? objects : inner;
+                }
+            };
+        }
+
+        Tenancy successor(ObjectStore main, Recollection recollection) {
+            return successor(main, 1, recollection);
+        }
+
+        Tenancy successor(ObjectStore main, int endpoint, Recollection recollection) {
+            System.setProperty(
+                    ENDPOINT_PROPERTY,
+                    bucket("main", endpoint, main).address().getQuery().replace("endpoint=", ""));
+            Tenancy tenancy = new Tenancy(new StorePlace(address, main, clock), shared, () -> {}, clock);
+            tenancy.consult(() -> recollection);
+            return tenancy;
+        }
+    }
+
     /** Its endpoint is one of this test's, and finds nothing. */
     private StorePlace bucket(String name, int endpoint, ObjectStore objects) {
         objects.putIfAbsent(LayoutDescriptor.CLAIM, new byte[1]);
@@ -411,6 +485,7 @@ class TenancyTest {
 
     @AfterEach
     void stopEndpoints() {
+        System.clearProperty(ENDPOINT_PROPERTY);
         endpoints.values().forEach(server -> server.stop(0));
     }
 

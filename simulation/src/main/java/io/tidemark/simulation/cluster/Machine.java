@@ -14,6 +14,7 @@ import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.store.ClusterStore;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Recollection;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.HashMap;
@@ -149,7 +150,7 @@ public final class Machine {
         }
         process.launch(() -> {
             if (plain instanceof ClusterStore several) {
-                while (!Client.succeeds(several::acquire)) {
+                while (!Client.succeeds(() -> several.acquire(() -> Recollection.NONE))) {
                     node.scheduler().sleep(START_RETRY);
                 }
                 several.keepRenewing(() -> workerSlots == 0 || !proofs.hasAServer());

@@ -3,12 +3,10 @@ package io.tidemark.store.s3;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
-import java.net.URI;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -22,13 +20,14 @@ import software.amazon.awssdk.regions.providers.InstanceProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.retries.api.RetryStrategy;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.AttributeMap;
 
 /** Builds SDK clients: credentials, region, connection pool, time-outs and retries. */
-public final class S3Clients {
+final class S3Clients {
     private static final int MAX_CONNECTIONS = 1024;
     private static final int MAX_ATTEMPTS = 6;
     private static final int CONDITIONAL_REQUEST_CONFLICT = 409;
@@ -37,25 +36,18 @@ public final class S3Clients {
 
     private S3Clients() {}
 
-    /** The given endpoint, or else the environment's. Null stands for AWS itself. */
-    public static @Nullable URI endpointOrDefault(@Nullable URI endpoint) {
-        return endpoint != null
-                ? endpoint
-                : variable("AWS_ENDPOINT_URL_S3")
-                        .or(() -> variable("AWS_ENDPOINT_URL"))
-                        .map(S3Address::parseEndpoint)
-                        .orElse(null);
-    }
-
-    static S3Client create(S3Address place, Consumer<S3ClientBuilder> identity) {
-        URI endpoint = endpointOrDefault(place.endpoint());
+    static S3Client create(S3Address place, S3Endpoint endpoint, Consumer<S3ClientBuilder> identity) {
         CompletableFuture<S3Client> built = new CompletableFuture<>();
         S3ClientBuilder builder = S3Client.builder()
-                .region(region(endpoint == null))
+                .region(region(endpoint))
                 .httpClientBuilder(new Connections(() -> ping(built.join(), place)))
                 // Puts carry a CRC32C that we compute in one pass, and stored formats check their own bytes on reading.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                // Ceph refuses a body in chunks with its checksum in a trailer, so that goes into a header.
+                .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
+                // Older MinIO and Dell ECS delete nothing without a Content-MD5.
+                .addPlugin(LegacyMd5Plugin.create())
                 .putAuthScheme(new ChecksummedPayloadScheme())
                 .overrideConfiguration(configuration -> {
                     configuration
@@ -66,12 +58,16 @@ public final class S3Clients {
                     Optional.ofNullable(place.encryption()).ifPresent(configuration::addExecutionInterceptor);
                 });
         identity.accept(builder);
-        built.complete(
-                endpoint == null
-                        ? builder.crossRegionAccessEnabled(true).build()
-                        : builder.endpointOverride(endpoint)
-                                .forcePathStyle(true)
-                                .build());
+        if (endpoint.uri() == null) {
+            builder.crossRegionAccessEnabled(true);
+        } else {
+            builder.endpointOverride(endpoint.uri());
+        }
+        if (!endpoint.isAws()) {
+            // The environment's choice among AWS's hosts says nothing of another service.
+            builder.forcePathStyle(true).fipsEnabled(false).dualstackEnabled(false);
+        }
+        built.complete(builder.build());
         return built.join();
     }
 
@@ -109,20 +105,19 @@ public final class S3Clients {
     }
 
     /** On AWS a guess would send requests to a region that the network or the law may rule out. Other stores ignore it. */
-    private static Region region(boolean onAws) {
+    private static Region region(S3Endpoint endpoint) {
         try {
             return new AwsRegionProviderChain(
                             new SystemSettingsRegionProvider(),
                             new AwsProfileRegionProvider(),
-                            () -> variable("AWS_DEFAULT_REGION").map(Region::of).orElse(null),
-                            onAws ? new InstanceProfileRegionProvider() : () -> Region.US_EAST_1)
+                            () -> S3Endpoint.variable("AWS_DEFAULT_REGION")
+                                    .map(Region::of)
+                                    .orElse(null),
+                            endpoint.isAws() ? new InstanceProfileRegionProvider() : () -> null,
+                            () -> endpoint.uri() == null ? null : Region.US_EAST_1)
                     .getRegion();
         } catch (SdkClientException e) {
             throw ErrorCode.INVALID.error("Cannot tell which AWS region to use. Set AWS_REGION.", e);
         }
-    }
-
-    private static Optional<String> variable(String name) {
-        return Optional.ofNullable(System.getenv(name)).filter(value -> !value.isBlank());
     }
 }

@@ -130,7 +130,7 @@ final class S3Reads {
                 return statByGet(object, location);
             }
             try {
-                return Optional.of(head(object, location));
+                return Optional.of(info(location, head(object, location)));
             } catch (S3Exception e) {
                 // The reply to a HEAD has no body, so a gateway's refusal looks like the store's.
                 if (e.statusCode() >= BAD_REQUEST && e.statusCode() <= NOT_FOUND) {
@@ -139,6 +139,33 @@ final class S3Reads {
                 throw e;
             }
         });
+    }
+
+    /** Empty if the object is absent, as it may be from any moment on. */
+    Optional<HeadObjectResponse> headers(S3Address object, String location) {
+        return stat(object, location)
+                .flatMap(present -> S3Errors.call("read", object, () -> headUnlessGone(object, location)));
+    }
+
+    /** For an object that was there just now. Only the reply to a GET can tell the store's 404 from a gateway's. */
+    private Optional<HeadObjectResponse> headUnlessGone(S3Address object, String location) {
+        try {
+            return Optional.of(head(object, location));
+        } catch (S3Exception e) {
+            if (e.statusCode() == NOT_FOUND && isGone(object, location)) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    private boolean isGone(S3Address object, String location) {
+        try {
+            firstByteOf(object, location);
+            return false;
+        } catch (S3Exception e) {
+            return S3Errors.hasCode(e, "NoSuchKey");
+        }
     }
 
     /**
@@ -165,26 +192,34 @@ final class S3Reads {
         });
     }
 
-    private ObjectInfo head(S3Address object, String location) {
+    private HeadObjectResponse head(S3Address object, String location) {
         HeadObjectResponse reply =
                 client.headObject(head -> head.bucket(object.bucket()).key(object.key()));
         requireNoWebPage(reply, location);
+        return reply;
+    }
+
+    private static ObjectInfo info(String location, HeadObjectResponse reply) {
         return info(location, reply.contentLength(), reply.eTag());
     }
 
-    private Optional<ObjectInfo> statByGet(S3Address object, String location) {
+    private ObjectInfo firstByteOf(S3Address object, String location) {
         Slice firstByte = new Slice(location, 0, 1);
+        return client.getObject(
+                get -> get.bucket(object.bucket()).key(object.key()).range(rangeOf(firstByte)),
+                into(firstByte, new byte[1], 0));
+    }
+
+    private Optional<ObjectInfo> statByGet(S3Address object, String location) {
         try {
-            return Optional.of(client.getObject(
-                    get -> get.bucket(object.bucket()).key(object.key()).range(rangeOf(firstByte)),
-                    into(firstByte, new byte[1], 0)));
+            return Optional.of(firstByteOf(object, location));
         } catch (S3Exception e) {
             if (S3Errors.hasCode(e, "NoSuchKey")) {
                 return Optional.empty();
             }
             // An empty object has no first byte.
             if (S3Errors.hasCode(e, "InvalidRange")) {
-                return Optional.of(head(object, location));
+                return headUnlessGone(object, location).map(reply -> info(location, reply));
             }
             // A file of the user's is examined when it is offered, and no retry gives permission.
             if (e.statusCode() == FORBIDDEN && S3Errors.denies(e) && Locations.isUri(location)) {

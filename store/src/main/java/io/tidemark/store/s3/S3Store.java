@@ -51,6 +51,7 @@ public final class S3Store implements ObjectStore {
     private static final Pattern MINIOS_HOST_ID = Pattern.compile("[0-9a-f]{64}");
 
     private final S3Address root;
+    private final S3Endpoint endpoint;
     private final Optional<String> remoteHost;
     private final Optional<String> queuingHost;
     private final S3Client client;
@@ -64,14 +65,17 @@ public final class S3Store implements ObjectStore {
     /** @param identity may give the client other credentials and another region than the environment's */
     public S3Store(S3Address root, Consumer<S3ClientBuilder> identity) {
         this.root = root.asFolder();
-        this.client = S3Clients.create(root, identity);
+        this.endpoint = S3Endpoint.of(root.endpoint());
+        this.client = S3Clients.create(root, endpoint, identity);
         this.reads = new S3Reads(client);
-        URI endpoint = S3Clients.endpointOrDefault(root.endpoint());
-        this.remoteHost = endpoint == null
-                ? Optional.of("s3://" + root.bucket())
-                : Optional.of(endpoint.getHost()).filter(host -> !Loopback.isHost(host));
-        this.queuingHost =
-                Optional.ofNullable(endpoint).map(URI::getHost).filter(host -> !host.endsWith(".amazonaws.com"));
+        Optional<String> host = Optional.ofNullable(endpoint.uri()).map(URI::getHost);
+        this.remoteHost =
+                host.isEmpty() ? Optional.of("s3://" + root.bucket()) : host.filter(name -> !Loopback.isHost(name));
+        this.queuingHost = endpoint.isAws() ? Optional.empty() : host;
+    }
+
+    public S3Endpoint endpoint() {
+        return endpoint;
     }
 
     @Override
@@ -176,7 +180,7 @@ public final class S3Store implements ObjectStore {
 
     @Override
     public Optional<Instant> modifiedAt(String location) {
-        return head(readable(location), location).map(HeadObjectResponse::lastModified);
+        return reads.headers(readable(location), location).map(HeadObjectResponse::lastModified);
     }
 
     @Override
@@ -192,7 +196,7 @@ public final class S3Store implements ObjectStore {
 
     @Override
     public Optional<String> arrivalOf(String location) {
-        return head(own(location), location)
+        return reads.headers(own(location), location)
                 // Replication keeps the time.
                 .map(head ->
                         head.lastModified() + ("REPLICA".equals(head.replicationStatusAsString()) ? " replica" : ""));
@@ -309,15 +313,6 @@ public final class S3Store implements ObjectStore {
     @Override
     public void close() {
         client.close();
-    }
-
-    private Optional<HeadObjectResponse> head(S3Address object, String location) {
-        return stat(location)
-                .map(present -> S3Errors.call(
-                        "read",
-                        object,
-                        () -> client.headObject(
-                                head -> head.bucket(object.bucket()).key(object.key()))));
     }
 
     private S3Address own(String key) {
