@@ -2,8 +2,12 @@ package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cli.common.ExitCode;
+import io.tidemark.core.Envelope;
+import io.tidemark.timeline.log.Smile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -20,16 +24,18 @@ class RepeatedImportTest {
 
     @Test
     void aFileThatWasForgottenWithNoVersionIsNamedByEveryImport() throws IOException {
-        try (Site site = atLevel(4)) {
+        try (Site site = start()) {
             Path file = importTwo(site);
             site.shell.ok("compact t");
             site.shell.ok("clean t --retain 0s");
+            forgetVersions();
             FileTime written = Files.getLastModifiedTime(file);
             Files.setLastModifiedTime(site.put("t/day=1/a.parquet", 7, 8), written);
 
             assertThat(site.shell.ok(IMPORT).err()).contains("cannot tell", "a.parquet", "b.parquet");
         }
-        try (Site site = upgraded()) {
+        try (Site site = start()) {
+            site.shell.ok("write t - --format csv", "id,day\n5,5\n");
             site.put("t/day=3/c.parquet", 3, 3);
             assertThat(site.shell.ok(IMPORT).err()).contains("a.parquet").doesNotContain("c.parquet");
             site.shell.ok("compact t");
@@ -46,10 +52,11 @@ class RepeatedImportTest {
 
     @Test
     void aListThatAPurgeWritesAnewDoesNotHideARewrite() throws IOException {
-        try (Site site = atLevel(4)) {
+        try (Site site = start()) {
             Path file = importTwo(site);
             site.shell.ok("compact t");
             site.shell.ok("clean t --retain 0s");
+            forgetVersions();
             for (Path object : Site.objects(folder.resolve("store"), "")) {
                 if (object.toString().contains("released/")) {
                     Files.setLastModifiedTime(object, FileTime.from(Instant.EPOCH.plusSeconds(1)));
@@ -65,16 +72,17 @@ class RepeatedImportTest {
 
     @Test
     void aFileThatWasGivenUpWithNoMarkIsNamed() throws IOException {
-        try (Site site = atLevel(4)) {
+        try (Site site = start()) {
             Path file = importTwo(site);
             Path away = Files.move(file, folder.resolve("away"));
             site.shell.ok("repair t --give-up " + file.toUri());
             Files.move(away, file);
+            forgetVersions();
 
             assertThat(site.shell.ok(IMPORT).err()).contains("a.parquet").doesNotContain("b.parquet");
         }
-        // Cleanup now keeps versions, and finds the table as a server leaves it that dies before its mark.
-        try (Site site = upgraded()) {
+        // Cleanup finds the table as a server leaves it that dies before its mark.
+        try (Site site = start()) {
             site.shell.ok("clean t --retain 0s");
 
             assertThat(site.shell.ok(IMPORT).err()).contains("a.parquet").doesNotContain("b.parquet");
@@ -83,37 +91,40 @@ class RepeatedImportTest {
 
     @Test
     void aFileWithNoRowsIsNamedOnlyOnceItHasSome() throws IOException {
-        try (Site site = atLevel(4)) {
+        try (Site site = start()) {
             site.put("t/a.parquet", 1, 1);
             site.shell.ok("table create none id:long");
             site.shell.ok("scan none -o lake/t/empty.parquet");
             site.shell.ok(IMPORT);
+            forgetVersions();
             assertThat(site.shell.ok(IMPORT).err()).isEmpty();
 
             site.put("t/empty.parquet", 2, 2);
+            forgetVersions();
 
             assertThat(site.shell.ok(IMPORT).err()).contains("empty.parquet");
         }
     }
 
-    private Site atLevel(int level) throws IOException {
-        return new Site(
-                folder,
-                folder.resolve("store"),
-                "--feature-level=" + level,
-                "--level-delay-seconds=1",
-                "--set=upkeep_millis=3600000");
+    private Site start() throws IOException {
+        return new Site(folder, folder.resolve("store"), "--set=upkeep_millis=3600000");
     }
 
-    private Site upgraded() throws IOException {
-        Site site = atLevel(5);
-        site.shell.ok("write t - --format csv", "id,day\n5,5\n");
-        Site.eventually()
-                .until(() -> site.client
-                        .get("/v1/tables/t/timeline")
-                        .findValuesAsText("kind")
-                        .contains("upgrade"));
-        return site;
+    /** Leaves the lists of released files as cleanup wrote them below level 5. */
+    private void forgetVersions() throws IOException {
+        Envelope envelope = new Envelope("TMRF", 1);
+        for (Path list : Site.objects(folder.resolve("store"), "")) {
+            byte[] sealed = Files.readAllBytes(list);
+            if (envelope.begins(sealed)) {
+                ByteBuffer body = envelope.open(sealed, list.toString());
+                byte[] encoded = new byte[body.remaining()];
+                body.get(encoded);
+                Files.write(
+                        list,
+                        envelope.seal(Smile.write(
+                                Smile.read(encoded, ObjectNode.class).without("versions"))));
+            }
+        }
     }
 
     /** Returns the first. */

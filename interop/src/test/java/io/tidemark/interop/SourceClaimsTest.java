@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
@@ -19,6 +18,7 @@ import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.NewFollowers;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.follow.Follower;
 import io.tidemark.engine.lookup.Answer;
@@ -38,6 +38,7 @@ import io.tidemark.store.FolderStore;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.change.SourceCompared;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.SourceName;
 import java.io.IOException;
@@ -79,7 +80,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -116,7 +116,7 @@ class SourceClaimsTest {
 
     private final String name = "t" + ++tables;
     private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
-    private volatile int level = FeatureLevel.NEWEST;
+
     private volatile long heapBytes = 1L << 30;
     private volatile Predicate<SourceFile> unseen = _ -> false;
     private volatile boolean blindToRemovals;
@@ -159,10 +159,6 @@ class SourceClaimsTest {
                         Settings.DEFAULT)
                 .following(new Faulty());
         server = new Server(node, "server", policy, new Membership() {
-            @Override
-            public int agreedLevel() {
-                return level;
-            }
 
             @Override
             public long smallestServerHeapBytes() {
@@ -286,9 +282,8 @@ class SourceClaimsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 4", "3, 4", "2, 3"})
-    void aDeleteTakesOnlyTheSpellingThatItNames(int version, int levelAtFirst) {
-        level = levelAtFirst;
+    @ValueSource(ints = {2, 3})
+    void aDeleteTakesOnlyTheSpellingThatItNames(int version) {
         create(version);
         DataFile file = data(1, 2, 3);
         String path = file.location().replaceFirst("^file:/*", "/");
@@ -303,7 +298,6 @@ class SourceClaimsTest {
         DataFile third = append(4, 5);
         source.newAppend().appendFile(one).appendFile(other).commit();
         follow();
-        upgrade();
         for (DataFile target : List.of(other, third)) {
             source.newRowDelta()
                     .addDeletes(
@@ -396,7 +390,6 @@ class SourceClaimsTest {
 
     @Test
     void anUpgradeMendsATableThatLacksRows() {
-        level = 3;
         create(2);
         append(1);
         follow();
@@ -408,7 +401,6 @@ class SourceClaimsTest {
 
     @Test
     void anUpgradeExpiresAWrongSnapshotAndKeepsThoseAfterIt() {
-        level = 3;
         create(2);
         append(1);
         follow();
@@ -447,7 +439,6 @@ class SourceClaimsTest {
 
     @Test
     void anUpgradeKeepsTheHistoryOfATableThatOnlyLacksAnEmptyFile() {
-        level = 3;
         create(2);
         DataFile first = append(1);
         follow();
@@ -525,8 +516,10 @@ class SourceClaimsTest {
                 .until(() -> server.table(name).following(), now -> now.comparedAt() > 0 && now.doubtedThrough() == 0);
     }
 
+    /** Leaves the table as release 0.4.0 does, which recorded no comparison. */
     private void upgrade() {
-        level = FeatureLevel.NEWEST;
+        server.execute(name, (Command)
+                leader -> leader.term().record(new SourceCompared(0)).instant());
         await().atMost(PATIENCE).until(() -> server.table(name).following().comparedAt() > 0);
     }
 

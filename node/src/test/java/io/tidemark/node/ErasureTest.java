@@ -227,28 +227,6 @@ class ErasureTest {
     }
 
     @Test
-    void soIsOneThatWasJoinedBelowLevel5AndAnImportNoticesItsRewrite() throws IOException {
-        Api server = cluster.start("both", "--feature-level", "4");
-        Path original = parquet(server, cluster.lake().resolve("a.parquet"), "1,a\n2,b\n");
-        Api table = server.createTable("events", "", "id long", "name string");
-        table.write("id,name\n0,z\n");
-        table.post("/commits", "{'request_id': 'a', 'files': ['" + original.toUri() + "']}")
-                .ok();
-        table.post("/compact", "{}").ok();
-        purge(table).ok();
-
-        table.post("/deletes", "{'request_id': 'd', 'column': 'id', 'equals': 1}")
-                .ok();
-
-        assertThat(reasons(purge(table))).containsExactly("released");
-        String newFiles = "/v1/files?new_to=events&place=" + cluster.lake().toUri();
-        assertThat(server.get(newFiles).ok().get("files")).isEmpty();
-        Files.setLastModifiedTime(
-                Files.writeString(original, "other rows"), FileTime.fromMillis(System.currentTimeMillis() + 1000));
-        assertThat(server.get(newFiles).invalid()).contains("a.parquet", "rewritten");
-    }
-
-    @Test
     void aWaiverCoversOnlyTheListsThatWereLostBeforeIt() throws IOException {
         Api server = cluster.start("both");
         Api table = server.createTable("people", "'key': ['id']", "id long", "name string");

@@ -1,5 +1,6 @@
 package io.tidemark.timeline;
 
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.Run;
@@ -11,7 +12,6 @@ import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.change.TableCreated;
-import io.tidemark.timeline.state.FilePage;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.SourceName;
@@ -35,8 +35,7 @@ public final class LargeTables {
     private LargeTables() {}
 
     public static TableState empty() {
-        TableState created =
-                apply(TableState.UNBORN, new TableCreated(Fixtures.HEADER.atLevel(FilePage.FEATURE_LEVEL)));
+        TableState created = apply(TableState.UNBORN, new TableCreated(Fixtures.HEADER.atLevel(FeatureLevel.LEAST)));
         return apply(created, new FollowingBegun(new SourceName("lake", "db.events"), "uuid"));
     }
 

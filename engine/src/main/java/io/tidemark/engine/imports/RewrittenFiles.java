@@ -112,7 +112,7 @@ record RewrittenFiles(Storage node, TableState table) {
         }
     }
 
-    /** Below feature level 5, cleanup keeps no version of the files that it forgets. Only their times can speak. */
+    /** Below feature level 5, cleanup kept no version of the files that it forgot. Only their times can speak. */
     private void requireUnchangedSinceRelease(List<ObjectInfo> files) {
         if (files.isEmpty()) {
             return;

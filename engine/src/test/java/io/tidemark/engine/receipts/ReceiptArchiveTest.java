@@ -33,7 +33,6 @@ import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.CommitRejected;
 import io.tidemark.timeline.change.Committed;
-import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.change.PinEnded;
 import io.tidemark.timeline.change.PinTaken;
 import io.tidemark.timeline.log.TableLog;
@@ -86,7 +85,7 @@ class ReceiptArchiveTest {
         server.start();
         worker.start();
         server.createTable(new TableDefinition("t", schema, Retention.DEFAULT));
-        record(new LevelRaised(ReceiptRun.FEATURE_LEVEL));
+
         Stream.of(FILE, NEW_FILE).forEach(this::put);
     }
 

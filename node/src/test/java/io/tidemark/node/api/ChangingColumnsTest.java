@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
@@ -13,7 +12,6 @@ import io.tidemark.delta.DeltaSources;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.Caller;
-import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.NewFollowers;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
@@ -147,12 +145,7 @@ class ChangingColumnsTest {
                         new SimpleMeterRegistry(),
                         Settings.DEFAULT)
                 .following(new DeltaSources(Sources.NONE, lake, policy, scheduler, cache));
-        server = new Server(node, "server", policy, new Membership() {
-            @Override
-            public int agreedLevel() {
-                return FeatureLevel.NEWEST;
-            }
-        });
+        server = new Server(node, "server", policy);
         own.set(server);
         Worker worker = new Worker(node, "worker", 2);
         server.start();

@@ -1,6 +1,7 @@
 package io.tidemark.simulation.cluster;
 
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
@@ -55,6 +56,7 @@ public final class Cluster {
     private double shareWithNoCache = 0.3;
     private boolean oneMachine;
     private Predicate<String> trustsClocks = _ -> false;
+    private Predicate<String> isUpgraded = _ -> true;
     private @Nullable FurtherStores stores;
 
     public Cluster(World world, Schema schema, Retention retention, Settings settings) {
@@ -92,6 +94,15 @@ public final class Cluster {
     /** Gives {@code --trust-clocks} to the machines of these names, from their next start on. */
     public void trustClocksOn(Predicate<String> machines) {
         trustsClocks = machines;
+    }
+
+    /** The other servers hold the feature level at that of the last release. */
+    public void releaseLevelOn(Predicate<String> servers) {
+        isUpgraded = servers;
+    }
+
+    int levelAgreedBy(String server) {
+        return isUpgraded.test(server) ? FeatureLevel.NEWEST : FeatureLevel.LEAST;
     }
 
     /** Before the run. */

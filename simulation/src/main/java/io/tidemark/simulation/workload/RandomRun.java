@@ -51,6 +51,9 @@ public final class RandomRun {
         this.cluster = new Cluster(world, followed ? Shape.FOLLOWED : shape.schema(), retention, settings);
         this.rows = new RowMaker(dice);
         chooseWhoTrustsClocks();
+        if (dice.chance(0.3)) {
+            upgradeDuringTheRun();
+        }
         if (dice.chance(SHARE_WITH_SEVERAL_STORES)) {
             cluster.addStores(dice.between(1, 2), dice.among(0, 0, 2));
         } else if (dice.chance(SHARE_WITH_LOCKED_NAMES)) {
@@ -67,6 +70,15 @@ public final class RandomRun {
         double share = dice.among(0.0, 0.0, 0.7, 1.0, 1.0);
         world.note(() -> "The share of nodes that trust clocks is " + share);
         cluster.trustClocksOn(_ -> dice.chance(share));
+    }
+
+    /** Each server hears the last of an older node at a time of its own. */
+    private void upgradeDuringTheRun() {
+        world.note(() -> "The feature level rises during the run");
+        Map<String, Long> nanosByServer = new TreeMap<>();
+        cluster.releaseLevelOn(server -> world.nanos()
+                >= nanosByServer.computeIfAbsent(
+                        server, _ -> world.nanos() + dice.millis(1000, 30_000).toNanos()));
     }
 
     /** A few rows then make several pieces, segments, tiers, rounds and checkpoints. */

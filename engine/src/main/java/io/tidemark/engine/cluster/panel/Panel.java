@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsealed the seats of the panel before, if none could be told of its end. It may answer until its leases run out.
  */
 record Panel(long generation, List<Seat> seats, @Nullable List<Seat> unsealed) {
-    static final int FEATURE_LEVEL = 4;
+
     static final Panel NONE = new Panel(0, List.of(), null);
 
     /** @param life of one process, since the next at its address has heard nothing */

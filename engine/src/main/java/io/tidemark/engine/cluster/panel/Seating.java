@@ -49,7 +49,7 @@ final class Seating {
 
     /** Called by one thread at a time. It makes no request to the store while the panel is as it should be. */
     void review() {
-        if (left || neighbours.agreedLevel().getAsInt() < Panel.FEATURE_LEVEL) {
+        if (left) {
             return;
         }
         Panel panel = records.known();

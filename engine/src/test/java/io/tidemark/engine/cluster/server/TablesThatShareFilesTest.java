@@ -3,7 +3,6 @@ package io.tidemark.engine.cluster.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
@@ -31,8 +30,6 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** There is no worker, so each file stays debt. */
 class TablesThatShareFilesTest {
@@ -41,7 +38,6 @@ class TablesThatShareFilesTest {
             List.of(new ColumnDefinition("a", "long", true), new ColumnDefinition("b", "long", true)), List.of());
 
     private final ObjectStore store = new MemoryStore();
-    private volatile int level = FeatureLevel.NEWEST;
 
     @AutoClose
     private final SystemScheduler scheduler = new SystemScheduler();
@@ -56,13 +52,7 @@ class TablesThatShareFilesTest {
                     new SimpleMeterRegistry(),
                     Settings.DEFAULT),
             "only",
-            new ImportPolicy(List.of(URI.create("file:///lake/")), List.of()),
-            new Membership() {
-                @Override
-                public int agreedLevel() {
-                    return level;
-                }
-            });
+            new ImportPolicy(List.of(URI.create("file:///lake/")), List.of()));
 
     @BeforeEach
     void start() {
@@ -79,18 +69,16 @@ class TablesThatShareFilesTest {
         assertThat(find("second", 2)).containsExactly(List.of(1L, 2L));
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {4, FeatureLevel.NEWEST})
-    void aTableThatIsMadeAgainFindsTheRowOfANewFileAtAnOldPath(int agreed) {
-        level = agreed;
+    @Test
+    void aTableThatIsMadeAgainFindsTheRowOfANewFileAtAnOldPath() {
         writeFile(1, 2);
-        long index = create("t", "a");
+        create("t", "a");
         assertThat(find("t", 1)).hasSize(1);
         server.dropTable(server.table("t"), false, Caller.PRESENT);
 
         writeFile(3, 4);
 
-        assertThat(create("t", "a") == index).as("the index's id repeats").isEqualTo(agreed < 5);
+        create("t", "a");
         assertThat(find("t", 3)).containsExactly(List.of(3L, 4L));
     }
 
