@@ -100,7 +100,7 @@ record IndexRoutes(Server server, Scheduler scheduler) {
         Target target = Target.of(server, exchange);
         long id = target.table().index(Paths.index(exchange)).id();
         long rate = request.integer(RATE, 1).orElse(NO_LIMIT);
-        target.set(List.of("limit", Paths.index(exchange), rate), id, new LimitIndex(id, rate));
+        target.set(new LimitIndex(id, rate));
         return view(exchange, Paths.index(exchange));
     }
 

@@ -21,7 +21,6 @@ import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +103,7 @@ record Target(
     /** For a setting, which a later request can override. */
     void set(Alteration setting) {
         long instant = requireSeen("put an earlier setting back");
-        if (mayHaveRecorded(Target::alters, instant)) {
+        if (server.mayHaveRecorded(table, Target::alters, instant)) {
             execute(setting);
         } else {
             // So it is as good as one that has seen this state, and a table's waking or a takeover does not void it.
@@ -113,21 +112,14 @@ record Target(
         }
     }
 
-    void set(List<?> request, long indexId, Alteration setting) {
-        set(setting);
-    }
-
     /** For the owner's word about files, which holds only for the files as the owner saw them. */
     void requireNoRepairSinceSeen() {
         long instant = requireSeen("give up or accept files that have changed since");
-        if (mayHaveRecorded(record -> record instanceof FilesAccepted || record instanceof FilesWithdrawn, instant)) {
+        if (server.mayHaveRecorded(
+                table, record -> record instanceof FilesAccepted || record instanceof FilesWithdrawn, instant)) {
             throw ErrorCode.UNAVAILABLE.error("Table '" + table.name() + "' may have been repaired since instant "
                     + instant + ". Look at it again, and repeat the request.");
         }
-    }
-
-    private boolean mayHaveRecorded(Predicate<Change> wanted, long afterInstant) {
-        return server.bareRequestsTo(table).timeline().mayHaveRecorded(wanted, afterInstant);
     }
 
     private static boolean alters(Change record) {

@@ -16,7 +16,6 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.lookup.ReadOptions;
-import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.model.Reply;
@@ -92,10 +91,14 @@ class IdleTablesTest {
                     .findFirst()
                     .orElseThrow();
             user.await(process("a").launch(() -> {
-                TableSource resting = server("a").reader(table.name()).source();
                 for (int read = 0; read < 80; read++) {
                     storeIsAway = read >= 60;
-                    assertThat(resting.within(Duration.ofMinutes(1)).id()).isEqualTo(table.id());
+                    assertThat(server("a")
+                                    .reader(table.name())
+                                    .source()
+                                    .within(Duration.ofMinutes(1))
+                                    .id())
+                            .isEqualTo(table.id());
                     process("a").sleep(Duration.ofMillis(250));
                 }
             }));

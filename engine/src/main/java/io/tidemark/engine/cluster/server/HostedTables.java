@@ -56,10 +56,16 @@ final class HostedTables {
 
     /** The last table to have this name, which may have been dropped. */
     Optional<HostedTable> find(String name) {
-        return Optional.ofNullable(idsByName.get(name))
-                .map(this::hosted)
+        return known(name)
                 .filter(table -> !table.watch().recent().header().dropped())
                 .or(() -> findInCatalog(name));
+    }
+
+    /** Empty unless this server knows a table of this name, and not of its drop. */
+    Optional<HostedTable> known(String name) {
+        return Optional.ofNullable(idsByName.get(name))
+                .map(this::hosted)
+                .filter(table -> !table.known().header().dropped());
     }
 
     private Optional<HostedTable> findInCatalog(String name) {

@@ -29,6 +29,7 @@ import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.log.Timeline;
@@ -277,9 +278,10 @@ public final class Server implements AutoCloseable {
         return lags;
     }
 
+    /** Its reads find out for themselves whether the table has woken or was dropped, so a known one costs no request here. */
     public TableReader reader(String table) {
         queues.noteLookup();
-        return open(table).reader();
+        return tables.known(table).orElseGet(() -> open(table)).reader();
     }
 
     /** As by name, but never that of a later table of the name. */
@@ -350,6 +352,11 @@ public final class Server implements AutoCloseable {
             throw ErrorCode.REFUSED.error("Another request may have changed this setting since instant " + firstSeen
                     + ", and a repeat would undo that");
         }
+    }
+
+    /** Whether such a record came after that instant, as far as this server has read the log. True too if that part is trimmed. */
+    public boolean mayHaveRecorded(TableState table, Predicate<Change> wanted, long afterInstant) {
+        return tables.hosted(table.id()).timeline().mayHaveRecorded(wanted, afterInstant);
     }
 
     /** As {@link #table}, for a drop that gives only a name. */
