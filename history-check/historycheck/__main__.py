@@ -116,6 +116,7 @@ def _parser() -> argparse.ArgumentParser:
     clocks = run.add_mutually_exclusive_group()
     clocks.add_argument("--stop-clocks", action="store_true", help="also suspend nodes with their clocks; needs cc")
     clocks.add_argument("--faketime", type=Path, help="libfaketimeMT.so.1, with which the nodes' clocks are moved")
+    run.add_argument("--trust-clocks", action="store_true", help="give the nodes that option; not with an upgrade")
     run.add_argument("--servers", type=int, default=3, help="(default: 3)")
     run.add_argument("--workers", type=int, default=2, help="(default: 2)")
     run.add_argument("--fault", action="append", choices=KINDS, help="make only these kinds (default: all)")

@@ -1,5 +1,7 @@
 # A late copy of a request with no header put a setting back
 
+**Fixed in 0.6.0: such a request [must carry `Tidemark-Seen`](../decisions/what-can-destroy-says-what-it-saw.md).** What follows describes 0.5.0.
+
 **Found by** the fix of [`history/06`](a-late-bare-request-undid-a-drop.md), which left it. A copy of `missing_columns: null` switched the guard of values off again. Others put back a build's limit or an Iceberg property, or made or dropped an index of the name's next table.
 
 **Cause.** Nothing remembered such a request, and the notes of dropped indexes went with their table.

@@ -1,5 +1,7 @@
 # A late `clean` expired later instants
 
+**Fixed in 0.6.0: such a request [must carry `Tidemark-Seen`](../decisions/what-can-destroy-says-what-it-saw.md).** What follows describes 0.5.0.
+
 **Found by** a test of [the fix for settings](a-late-bare-request-put-a-setting-back.md), which left it (`history/70`, `history/71`).
 
 **How it showed.** A proxy sent a request with no header again. A `clean` with `retain_seconds` expired instants that came after its first copy. A column or a unit reached the next table of the name. By reading, so did a `repair` with `give_up`, `trust` or `rewritten`.

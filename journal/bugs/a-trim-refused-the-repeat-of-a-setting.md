@@ -1,5 +1,7 @@
 # A trim of the log refused the repeat of a setting
 
+**Fixed in 0.6.0: such a request [must carry `Tidemark-Seen`](../decisions/what-can-destroy-says-what-it-saw.md).** What follows describes 0.5.0.
+
 **Found by** the history check, in two of about twenty runs on bd6330c8, so it could have failed CI. A client with no header repeated a build's limit through 30 s of faults. Its last attempt got `invalid`, as a possible late copy, though nobody had set another limit.
 
 **Cause.** [The guard against late copies](a-late-bare-request-put-a-setting-back.md) searches the log from the instant that the first copy found. A purge had just trimmed that part, and a trimmed log counted as a change. We had recorded that as a cost, but the judge is right: the client had only done what a 503 asks for.

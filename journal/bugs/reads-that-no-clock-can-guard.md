@@ -1,5 +1,7 @@
 # Reads that no clock can guard
 
+**Since 0.6.0 [a default read asks the store](../decisions/a-default-read-rests-on-no-clock.md)**, which ends all but the first case. The panel's three remain under `--trust-clocks`. What follows describes 0.5.0.
+
 Outside tests of our own caveats left these cases after [the fixes of the panel](a-panel-outlived-its-end.md) and [of dropped tables](one-instant-named-two-tables.md). None is fixed. Each has a twin that the node cannot tell from it, and that needs another result.
 
 | Case | Its twin | Why they need different results |

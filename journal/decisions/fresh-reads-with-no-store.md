@@ -1,5 +1,7 @@
 # Fresh reads with no store
 
+**Since 0.6.0 the panel works [only under `--trust-clocks`](a-default-read-rests-on-no-clock.md).**
+
 **The problem.** Every read asked the store where the log ends. With S3's delay a cached lookup took 104 ms at the median, and 512 places capped a server at about 5,000 a second.
 The sequencer knows the end, but not that it is still the sequencer: a successor needs only the store.
 

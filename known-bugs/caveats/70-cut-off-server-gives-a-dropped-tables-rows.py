@@ -3,6 +3,8 @@
 --control leaves the old server its store.
 """
 
+# Fixed.
+
 import time
 
 from kit import Switch, write

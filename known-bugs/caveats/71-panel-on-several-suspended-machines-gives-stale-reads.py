@@ -3,6 +3,8 @@
 --control freezes them for as long with their clocks running.
 """
 
+# Fixed.
+
 import time
 
 from kit import Machine, ids, patient_ids, unstarted, write

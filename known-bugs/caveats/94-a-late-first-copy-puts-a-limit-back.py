@@ -3,6 +3,8 @@
 --control sends Tidemark-Seen.
 """
 
+# Fixed.
+
 import threading
 
 import requests
@@ -29,7 +31,7 @@ def case(site):
     node.insist("POST", "/v1/tables/t/indexes", {"name": "id", "columns": ["id"]}, headers=tag())
     url, headers = relayed(node, relay) + INDEX, node.seen("t") if CONTROL else {}
     attempt(lambda: requests.post(url + "/limit", json={"max_rows_per_second": 100}, headers=headers, timeout=1))
-    node.insist("POST", INDEX + "/limit", {"max_rows_per_second": 200})
+    node.insist("POST", INDEX + "/limit", {"max_rows_per_second": 200}, headers=node.seen("t"))
     released.set()
     assert answered.wait(30)
     got = node.call("GET", INDEX)["max_rows_per_second"]

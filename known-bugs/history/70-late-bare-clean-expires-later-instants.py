@@ -3,6 +3,8 @@
 --control sends Tidemark-Seen.
 """
 
+# Fixed.
+
 from rig import CONTROL, attempt, run
 
 
@@ -13,7 +15,10 @@ def case(site):
     node = site.node()
     node.create("t", {"id": "long"})
     headers = node.seen("t") if CONTROL else {}
-    clean()
+    first = attempt(clean)
+    if not CONTROL and "Tidemark-Seen" not in str(first):
+        return False, f"expected a refusal that names Tidemark-Seen, got {first}"
+    assert not CONTROL or "oldest_instant" in first, first
     node.write("t", {"id": [1]})
     instant = node.call("GET", "/v1/tables/t")["instant"]
     node.write("t", {"id": [2]})

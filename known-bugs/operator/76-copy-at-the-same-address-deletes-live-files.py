@@ -28,7 +28,7 @@ def write_and_maintain(node):
         for row in 1, 2:
             node.write(table, {"id": [row]})
         node.insist("POST", f"/v1/tables/{table}/compact", {})
-        node.insist("POST", f"/v1/tables/{table}/clean", {"retain_seconds": 0})
+        node.insist("POST", f"/v1/tables/{table}/clean", {"retain_seconds": 0}, headers=node.seen(table))
     node.stop()
 
 

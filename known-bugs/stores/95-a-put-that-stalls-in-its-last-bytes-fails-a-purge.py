@@ -15,7 +15,7 @@ def case(site):
     part = node.part("t", {"id": [10]})
     stalls.folders = ["slots/"]
     node.commit("t", parts=[part])
-    got = attempt(lambda: node.call("POST", "/v1/tables/t/clean", {"purge": True, "retain_seconds": 0}, timeout=75))
+    got = attempt(lambda: node.call("POST", "/v1/tables/t/clean", {"purge": True, "retain_seconds": 0}, headers=node.seen("t"), timeout=75))
     return not isinstance(got, str), f"expected the purge to end within 75 s, got {got}"
 
 

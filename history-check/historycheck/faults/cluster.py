@@ -69,6 +69,7 @@ class Cluster:
         self._folder = folder
         self._faketime = faketime
         self.stops_clocks = False
+        self.trusts_clocks = False
         self._overrides = [f"--set={setting}" for setting in settings]
         self._ports = free_ports()
         self._cleanup = contextlib.ExitStack()
@@ -81,6 +82,7 @@ class Cluster:
         node.command[:] = [
             str(self._program) if word == str(self._first) else word for word in node.command if word != HOLD_LEVEL
         ]
+        node.command += ["--trust-clocks"] if self.trusts_clocks else []
         node.command += self._overrides if self._first != self._program else []
 
     @property
@@ -180,6 +182,7 @@ class Cluster:
         node.command += [str(self._first), "node", f"--role={role}", f"--name={name}", f"--store={store}"]
         node.command += [f"--listen={host}:{port}", f"--url={node.peer_url}", f"--dir={node.folder}"]
         node.command += [f"--allow={self.lake}", "--slots=3", *NODE_OPTIONS]
+        node.command += ["--trust-clocks"] if self.trusts_clocks else []
         node.command += self._overrides if self._first == self._program else []
         node.command += [f"--allow={self.source}", f"--catalog={CATALOG}={self._folder}/catalog.properties"]
         node.command += [f"{further.option}={further.address}" for further in self.further]

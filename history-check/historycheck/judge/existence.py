@@ -17,7 +17,7 @@ def judge_existence(calls: list[Call], verdict: Verdict) -> None:
         if call.error == "not_found" and call.kind in ("table", "drop_table"):
             may_be_absent = call.start < created or call.start > dropping
             verdict.require(Promise.FRESH, may_be_absent, call, "did not find a table that is there")
-        elif call.ok and call.kind == "table":
+        elif call.ok and call.kind in ("table", "scan", "lookup"):
             verdict.require(Promise.DROPS_ARE_FINAL, call.start < dropped, call, "found a table that was dropped")
 
 

@@ -17,7 +17,7 @@ def judge_freshness(calls: list[Call], seen: HighWater, timeline: Timeline, verd
             lowest, highest = timeline.meant_by(call.request)
             verdict.require(Promise.FRESH, lowest <= instant <= highest, call, "read", instant, "for", call.request)
         else:
-            known, witness = seen.before(call.start)
+            known, witness = seen.before(_fresh_as_of(call))
             verdict.require(
                 Promise.FRESH, instant >= known, call, "read instant", instant, "after", witness, "saw", known
             )
@@ -40,7 +40,7 @@ def judge_retention(
     )
     # An instant was not replaced before the next one's commit was sent, nor before a read that found it the latest.
     stood = [(call.reply["instant"] - 1, commit.first.start) for commit in commits if (call := commit.acknowledgement)]
-    stood += [(call.reply["instant"], call.start) for call in calls if _is_a_read(call) and not call.reads_the_past]
+    stood += [(call.reply["instant"], _fresh_as_of(call)) for call in calls if _is_a_read(call) and not call.reads_the_past]
     instants = sorted(instant for instant, _ in stood)
     replaced_after = [0.0, *accumulate((start for _, start in sorted(stood)), max)]
     paged = {call.note["chain"]: call.reply["instant"] for call in calls if call.ok and "chain" in call.note}
@@ -49,7 +49,7 @@ def judge_retention(
             continue
         if call.ok and call.reads_the_past:
             at = call.reply["instant"]
-            oldest, witness = horizon.before(call.start)
+            oldest, witness = horizon.before(_fresh_as_of(call))
             verdict.require(
                 Promise.RETENTION, at >= oldest, call, "read", at, "after", witness, "gave the oldest as", oldest
             )
@@ -61,6 +61,10 @@ def judge_retention(
                 continue
             age = call.end - replaced_after[bisect_right(instants, asked)]
             verdict.require(Promise.RETENTION, age >= retain_seconds, call, f"lost instant {asked} within {age:.1f} s")
+
+
+def _fresh_as_of(read: Call) -> float:
+    return float(read.start - read.request.get("max_lag_ms", 0) / 1000)
 
 
 def _is_a_read(call: Call) -> bool:

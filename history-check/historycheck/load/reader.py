@@ -7,6 +7,7 @@ from .api import JSON_LINES
 from .session import Client, Index, Session
 
 _PLANNED = (["id"], ["postcode"], ["recipient.postcode"])
+_LAGS: list[Json] = [{}, {}, {"max_lag_ms": 200}, {"max_lag_ms": 2000}]
 
 
 class Reader(Client):
@@ -25,7 +26,7 @@ class Reader(Client):
             elif draw < 0.2 or not indexes:
                 self.call("table", {}, server=self._server)
             elif draw < 0.28:
-                self._read("scan", self._instant(), {})
+                self._read("scan", self._instant() or self.random.choice(_LAGS), {})
             elif draw < 0.38 and (on_text := [index for index in indexes if index.columns in _PLANNED]):
                 self._plan(self.random.choice(on_text))
             else:

@@ -25,14 +25,15 @@ def recycle(run: Run) -> None:
         writer.preload()
         add_column(owner, tag)
         writer.write()
-        for server in run.servers:
-            owner.call("scan", {}, server=server)
+        shown = [owner.call("scan", {}, server=server) for server in run.servers]
         goes_on = owner.rest(2)
         if reused:
             _drop_as_seen(owner)
         else:
             certain &= _is_certain(owner, "drop_table", {}, {})
         # Only some are asked, so that the others learn of the drop from nobody but the system.
+        if (last := owner.random.choice(shown)).ok:
+            owner.call("scan", {"at": last.reply["instant"]}, server=last.server)
         owner.call("table", {})
         if not goes_on:
             break
