@@ -1,7 +1,7 @@
 package io.tidemark.iceberg.write;
 
-import io.tidemark.engine.cluster.server.BareRequests;
 import io.tidemark.engine.cluster.server.Caller;
+import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.AlterTable;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -73,15 +73,16 @@ public final class Challenges implements Caller {
      * A change of properties has no requirement that a later one breaks, and stock clients send no {@code Tidemark-Seen}, so the
      * cookie says what its sender has seen. One with no cookie may be as old as the table.
      */
-    void confirmSettings(BareRequests earlier, AlterTable command) {
-        TableState table = earlier.table();
+    void confirmSettings(Server server, TableState table, AlterTable command) {
         String cookie = Cookies.PREFIX + "alter-" + table.name();
         long seen = cookies.all(cookie)
                 .filter(sight -> sight.matches(Pattern.quote(table.id()) + "\\.0:[0-9]{1,18}"))
                 .mapToLong(sight -> Long.parseLong(sight.substring(sight.indexOf(':') + 1)))
                 .max()
                 .orElse(0);
-        if (command.wouldUndoAnyAfter(seen, earlier.timeline())) {
+        if (command.wouldUndo(table)
+                .filter(undone -> server.mayHaveRecorded(table, undone, seen))
+                .isPresent()) {
             throw new Unconfirmed(
                     "Cannot set these properties yet: this may be a late copy of a request that another has overridden since."
                             + " Repeat it with the cookie of this reply. Nothing was changed.",

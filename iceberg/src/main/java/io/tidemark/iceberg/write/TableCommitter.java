@@ -176,8 +176,7 @@ public final class TableCommitter {
         if (append == null) {
             if (alters) {
                 AlterTable command = new AlterTable(change);
-                new Challenges(sender.cookies(), sender.caller())
-                        .confirmSettings(server.bareRequestsTo(state), command);
+                new Challenges(sender.cookies(), sender.caller()).confirmSettings(server, state, command);
                 server.execute(state, command, sender.caller());
             }
             return;

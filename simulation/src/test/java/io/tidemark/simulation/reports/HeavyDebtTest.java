@@ -91,6 +91,8 @@ class HeavyDebtTest {
             Runnable release = () -> holds.forEach(Hold::release);
             IntStream.range(0, FILES).forEach(_ -> writer.appendForNow());
             story.client.execute(new FollowCommand.CatchUp());
+            // A read with a lag would not look for the records of that.
+            story.client.table();
             script.accept(story, release);
             release.run();
         });

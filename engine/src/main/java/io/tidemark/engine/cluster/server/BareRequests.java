@@ -1,7 +1,6 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.store.ObjectStore;
-import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -15,7 +14,7 @@ import java.util.UUID;
  * catalog/@bare/NAME/DIGEST = SUBJECT:INSTANT
  * </pre>
  */
-public record BareRequests(ObjectStore store, Timeline timeline, TableState table) {
+public record BareRequests(ObjectStore store, TableState table) {
     /**
      * Whether an equal request came before, and this one would reach another table or index than that did.
      *

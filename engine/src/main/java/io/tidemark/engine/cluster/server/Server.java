@@ -373,7 +373,7 @@ public final class Server implements AutoCloseable {
     }
 
     public BareRequests bareRequestsTo(TableState table) {
-        return new BareRequests(host.node().store(), tables.hosted(table.id()).timeline(), table);
+        return new BareRequests(host.node().store(), table);
     }
 
     public DropsByName dropsByName() {
