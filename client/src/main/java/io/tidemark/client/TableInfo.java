@@ -3,7 +3,6 @@ package io.tidemark.client;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.format.schema.ColumnDefinition;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,14 +33,10 @@ public record TableInfo(
         boolean refusesMissingColumns,
         List<IndexStatus> indexes,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Follows follows) {
-    public TableInfo {
-        // A server of the last release sends none.
-        guessedColumns = Objects.requireNonNullElse(guessedColumns, List.of());
-    }
-
     /**
      * The table that this one follows: an Iceberg table by its catalog and name, or a Delta table by its URI.
      *
+     * @param zone of a Delta table's partitions, if one was named
      * @param lagSeconds how long ago it was last known to have all of the source's commits
      * @param problem why it cannot catch up, while it cannot
      */
@@ -54,6 +49,9 @@ public record TableInfo(
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             String delta,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String zone,
 
             @Nullable Long snapshotId,
             @Nullable Double lagSeconds,

@@ -13,6 +13,7 @@ import io.tidemark.store.StoreConfig;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -157,6 +158,15 @@ public final class TidemarkClient implements AutoCloseable {
      */
     public Table followDelta(String name, String uri, @Nullable Duration retention) {
         return follow(name, Json.object().put("delta", uri), retention);
+    }
+
+    /**
+     * The same for a table whose partitions have times with no zone. If the table follows that URI already, this gives it the zone.
+     *
+     * @param zone the one that the source's writers have used
+     */
+    public Table followDelta(String name, String uri, @Nullable Duration retention, ZoneId zone) {
+        return follow(name, Json.object().put("delta", uri).put("zone", zone.getId()), retention);
     }
 
     private Table follow(String name, ObjectNode source, @Nullable Duration retention) {

@@ -53,6 +53,7 @@ record Commit(
             String id,
             Format format,
             String schemaString,
+            @Nullable List<String> partitionColumns,
             @Nullable Map<String, String> configuration) {
         record Format(String provider) {}
 
@@ -123,8 +124,11 @@ record Commit(
         return new Commit(mark, etag, timeMillis, operation, inForce, described);
     }
 
-    SourceSnapshot snapshot() {
-        return new SourceSnapshot(version(), version() - 1, timeMillis, operation, DeltaJson.text(mark));
+    /** @param notes more fields for its listing */
+    SourceSnapshot snapshot(Map<String, Integer> notes) {
+        ObjectNode listing = DeltaJson.MAPPER.valueToTree(mark);
+        notes.forEach(listing::put);
+        return new SourceSnapshot(version(), version() - 1, timeMillis, operation, listing.toString());
     }
 
     private static <T> @Nullable T last(List<Line> lines, Function<Line, @Nullable T> action) {

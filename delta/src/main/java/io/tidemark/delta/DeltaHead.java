@@ -2,11 +2,13 @@ package io.tidemark.delta;
 
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
+import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.FieldNames;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.store.Locations;
 import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
@@ -36,6 +38,7 @@ final class DeltaHead implements SourceHead {
     private final DeltaLog.Latest latest;
     private final List<Commit> commits;
     private final NameHistory names;
+    private final PartitionTimes times;
 
     /** By the version that brought each, of those after the last one followed. */
     private final NavigableMap<Long, Schema> schemas = new TreeMap<>();
@@ -46,6 +49,12 @@ final class DeltaHead implements SourceHead {
 
     /** @param commits those that a follower may take one by one, up to the latest */
     DeltaHead(DeltaLog log, DeltaLog.Latest latest, List<Commit> commits, NameHistory names) {
+        this(log, latest, commits, names, new PartitionTimes(latest, null));
+    }
+
+    private DeltaHead(
+            DeltaLog log, DeltaLog.Latest latest, List<Commit> commits, NameHistory names, PartitionTimes times) {
+        this.times = times;
         this.log = log;
         this.latest = latest;
         this.commits = commits;
@@ -55,6 +64,7 @@ final class DeltaHead implements SourceHead {
     private DeltaHead(DeltaHead look, List<Commit> commits, NameHistory before, TableState state, long followed) {
         this.log = look.log;
         this.latest = look.latest;
+        this.times = new PartitionTimes(latest, state);
         this.commits = commits;
         Schema previous = state.schema();
         for (Commit commit : commits) {
@@ -85,7 +95,8 @@ final class DeltaHead implements SourceHead {
         if (!(following.position() instanceof SourceSnapshot position)) {
             SortedMap<Long, Schema> first = new TreeMap<>(Map.of(current().id(), schema()));
             NameHistory none = NameHistory.ofNewTable(state.header().level());
-            return new DeltaHead(log, latest, commits, none.through(this, 0, 0, schema(), first));
+            return new DeltaHead(
+                    log, latest, commits, none.through(this, 0, 0, schema(), first), new PartitionTimes(latest, state));
         }
         NameHistory before = DeltaJson.read(following.noted().memory(), NameHistory.class);
         List<Commit> since = log.since(position.id(), latest);
@@ -147,7 +158,7 @@ final class DeltaHead implements SourceHead {
     public Optional<List<SourceSnapshot>> after(SourceSnapshot followed) {
         return Optional.of(commits.stream()
                 .filter(commit -> commit.version() > followed.id())
-                .map(Commit::snapshot)
+                .map(this::describe)
                 .toList());
     }
 
@@ -196,22 +207,27 @@ final class DeltaHead implements SourceHead {
 
     @Override
     public String layout(boolean spelled) {
-        return layoutWith(names.exactPaths());
+        return layoutWith(names.exactPaths(), times.zone());
     }
 
-    private String layoutWith(boolean exactPaths) {
+    private String layoutWith(boolean exactPaths, @Nullable String zone) {
         return new DeltaLayout(
                         log.table().place(),
                         latest.metadata().mapping().equals("id")
                                 ? latest.columns().storedNames()
                                 : null,
-                        exactPaths)
+                        exactPaths,
+                        zone)
                 .text();
     }
 
     @Override
     public SourceSnapshot current() {
-        return commits.getLast().snapshot();
+        return describe(commits.getLast());
+    }
+
+    private SourceSnapshot describe(Commit commit) {
+        return commit.snapshot(times.notes());
     }
 
     @Override
@@ -223,7 +239,7 @@ final class DeltaHead implements SourceHead {
                 .filter(commit -> commit.version() == version)
                 .findFirst()
                 .or(() -> log.find(version))
-                .map(Commit::snapshot);
+                .map(this::describe);
     }
 
     @Override
@@ -235,7 +251,7 @@ final class DeltaHead implements SourceHead {
     /** Without the commit's time, which differs between servers if its writer gave none. */
     @Override
     public String mark() {
-        return SourceHead.digest(List.of(uuid(), current().listing(), schema(), unreadable(), layoutWith(false)));
+        return SourceHead.digest(List.of(uuid(), current().listing(), schema(), unreadable(), layoutWith(false, null)));
     }
 
     @Override
@@ -257,15 +273,26 @@ final class DeltaHead implements SourceHead {
     /** A restore can bring back a field's id, which alone finds it in a file that was converted from Iceberg. */
     @Override
     public boolean bindsAsAt(SourceSnapshot followed) {
-        return !latest.metadata().mapping().equals("id")
-                || (continues(followed)
-                        && commits.stream()
-                                .noneMatch(commit -> commit.version() > followed.id() && commit.replacesTheTable()));
+        return !mayHaveMisread(followed)
+                && (!latest.metadata().mapping().equals("id")
+                        || (continues(followed)
+                                && commits.stream()
+                                        .noneMatch(commit ->
+                                                commit.version() > followed.id() && commit.replacesTheTable())));
     }
 
     @Override
-    public boolean mayBindOtherwise(FieldNames bound) {
-        return !bound.byColumnId().values().stream().allMatch(OWN_NAME.asMatchPredicate());
+    public boolean mayHaveMisread(SourceSnapshot followed) {
+        return times.mayHaveBeenGuessed(followed);
+    }
+
+    @Override
+    public boolean mayBindOtherwise(Binding binding, Provenance provenance) {
+        return (times.areIn(binding)
+                        && FileAction.partitionIn(provenance).stream().anyMatch(DeltaLayout::lacksAZone))
+                || (latest.metadata().mapping().equals("id")
+                        && binding.names() instanceof FieldNames bound
+                        && !bound.byColumnId().values().stream().allMatch(OWN_NAME.asMatchPredicate()));
     }
 
     @Override
@@ -278,7 +305,7 @@ final class DeltaHead implements SourceHead {
 
     @Override
     public Optional<SourceHead> withExactPaths(int level) {
-        return names.withExactPaths(level).map(exact -> new DeltaHead(log, latest, commits, exact));
+        return names.withExactPaths(level).map(exact -> new DeltaHead(log, latest, commits, exact, times));
     }
 
     @Override

@@ -2,18 +2,24 @@ package io.tidemark.delta;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.FieldNames;
 import io.tidemark.format.parquet.footer.FileField;
+import io.tidemark.format.parquet.value.Conversions;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
 import java.nio.charset.StandardCharsets;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +27,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param storedNames by Parquet's field id, if the table finds its fields by those
  * @param exactPaths see {@link NameHistory}
+ * @param zone of the partitions' times that name none, if the table's owner has said
  */
 record DeltaLayout(
         String place,
         @Nullable Map<Integer, String> storedNames,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean exactPaths) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean exactPaths,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone) {
     private static final String PREFIX = "delta ";
+    private static final Pattern LOCAL_TIME = Pattern.compile("[+-]?[0-9]+-[0-9]+-[0-9]+([ T][0-9:.]+)?");
+
+    static boolean lacksAZone(String time) {
+        return LOCAL_TIME.matcher(time).matches();
+    }
 
     static boolean isOne(String layout) {
         return layout.startsWith(PREFIX);
@@ -51,7 +64,7 @@ record DeltaLayout(
         Map<Integer, String> constants = new TreeMap<>(file.partitionValues());
         constants.values().removeIf(String::isEmpty);
         schema.columns()
-                .forEach(column -> constants.computeIfPresent(column.id(), (_, text) -> constant(column.type(), text)));
+                .forEach(column -> constants.computeIfPresent(column.id(), (_, text) -> constant(column, text)));
         return new Binding(true, constants).withNames(FieldNames.of(names));
     }
 
@@ -87,14 +100,28 @@ record DeltaLayout(
         return storedNames.values().stream().anyMatch(field.name()::equalsIgnoreCase) ? null : field.name();
     }
 
-    /** From the log's text of a partition's value to a binding's. Older writers give a time no zone, which is taken for UTC. */
-    private static String constant(Type type, String text) {
+    /** From the log's text of a partition's value to a binding's. */
+    private String constant(Column column, String text) {
+        Type type = column.type();
         return switch (type) {
             case Type.Primitive.BINARY -> Values.text(type, text.getBytes(StandardCharsets.UTF_8));
             case Type.Primitive.TIMESTAMP -> text.replace(' ', 'T');
-            case Type.Primitive.TIMESTAMPTZ -> text.replace(' ', 'T') + (text.matches(".*[ T][0-9:.]+") ? "Z" : "");
+            case Type.Primitive.TIMESTAMPTZ -> lacksAZone(text) ? inZone(column, text) : text.replace(' ', 'T');
             case Type.Primitive.FLOAT, Type.Primitive.DOUBLE -> text.replaceFirst("(?i)inf$", "Infinity");
             default -> text;
         };
+    }
+
+    /** As in Spark, a time that the clocks skipped or repeated has the offset from before that change. */
+    private String inZone(Column column, String text) {
+        if (zone == null) {
+            throw ErrorCode.INVALID.error(
+                    "The partition " + column.name() + "=" + text + " has a time with no zone, and"
+                            + " Delta does not record its writer's. Run `tidemark follow` with --zone, such as --zone UTC, or"
+                            + " send \"zone\" to POST /v1/follows. A table that follows already keeps its indexes.");
+        }
+        String local = Conversions.widening(text.replace(' ', 'T'), Type.Primitive.TIMESTAMP);
+        return local
+                + ZoneId.of(zone).getRules().getOffset((LocalDateTime) Values.parse(Type.Primitive.TIMESTAMP, local));
     }
 }

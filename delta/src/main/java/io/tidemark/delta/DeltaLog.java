@@ -4,6 +4,7 @@ import io.delta.kernel.internal.checkpoints.CheckpointInstance;
 import io.delta.kernel.internal.checkpoints.Checkpointer;
 import io.delta.kernel.internal.snapshot.LogSegment;
 import io.delta.kernel.internal.util.FileNames;
+import io.delta.kernel.internal.util.VectorUtils;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.StoreFault;
@@ -187,6 +188,7 @@ final class DeltaLog {
                                 some.getId(),
                                 new Commit.Metadata.Format(some.getFormat().getProvider()),
                                 some.getSchemaString(),
+                                VectorUtils.toJavaList(some.getPartitionColumns()),
                                 some.getConfiguration()))
                         .orElse(null),
                 table.scheduler().await(commits));

@@ -84,6 +84,18 @@ record FileAction(
         return values;
     }
 
+    /** The texts that {@link #entries} has joined. */
+    static List<String> partitionIn(Provenance provenance) {
+        String joined = provenance.partition();
+        List<String> values = new ArrayList<>();
+        for (int at = 0; at < joined.length(); ) {
+            int start = joined.indexOf(':', at) + 1;
+            at = start + Integer.parseInt(joined, at, start - 1, 10);
+            values.add(joined.substring(start, at));
+        }
+        return values;
+    }
+
     /** The data file, and then its vector if it has one. */
     List<SourceFile> entries(TableFolder table, boolean exactPaths) {
         Map<Integer, String> values = partition();

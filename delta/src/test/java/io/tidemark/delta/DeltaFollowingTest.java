@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
@@ -46,6 +47,7 @@ import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Snapshot;
@@ -60,6 +62,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -88,6 +91,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** Logs that Spark would not write, or not quickly, and what following costs. */
 class DeltaFollowingTest {
     private static final String PLACE = "s3://lake/parcels/";
+    private static final Instant SEEN = Instant.parse("2020-01-02T03:04:05Z");
     private static final List<Column> COLUMNS = List.of(new Column(1, "ID", Type.Primitive.INT, false));
     private static final String SCHEMA = """
             {"type":"struct","fields":[{"name":"id","type":"integer"},{"name":"seen","type":"timestamp"}]}""";
@@ -116,6 +120,7 @@ class DeltaFollowingTest {
     private final ImportPolicy policy = new ImportPolicy(List.of(URI.create("s3://lake/")), List.of());
     private final ReadCache cache = new ReadCache(scheduler, 64 << 20);
     private volatile int level = FeatureLevel.NEWEST;
+    private boolean guessesUtc;
     private NodeContext node;
     private Server server;
     private Worker worker;
@@ -371,14 +376,11 @@ class DeltaFollowingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, ü, %C3%BC", "4, %C3%BC, ü", "5, ü, %C3%BC", "5, %C3%BC, ü", "5, x%3D1, x=1"})
-    void aTableThatBeganBelowLevelFiveTellsTwoSpellingsApartToo(int later, String added, String other) {
-        whileStopped(() -> level = 4);
+    @CsvSource({"ü, %C3%BC", "%C3%BC, ü", "x%3D1, x=1"})
+    void twoSpellingsOfAPathAreToldApartWithNoNewTakeIn(String added, String other) {
         Stream.of("ü", "x=1").forEach(name -> write(name, 3));
         commit(action("add", added));
         follow();
-        level = later;
-        await().until(() -> server.table("t").header().level() == later);
         followedVersions();
         commit(action("remove", other));
         assertThat(column("id")).containsExactlyInAnyOrder(0, 1, 2, 3);
@@ -473,7 +475,8 @@ class DeltaFollowingTest {
         new ParquetWriter(columns, bytes).finish("wide");
         store.put(PLACE + "wide", bytes.toByteArray());
         SourceFile file = new SourceFile(PLACE + "wide", 0, 0, new Provenance(0, ""), Map.of(), null);
-        SourceReader reader = sources(store).reader(new DeltaLayout(PLACE, null, true).text(), store, scheduler, cache);
+        SourceReader reader =
+                sources(store).reader(new DeltaLayout(PLACE, null, true, null).text(), store, scheduler, cache);
         assertThat(reader.inspect(file, new Schema(columns, List.of())).rows()).isZero();
     }
 
@@ -896,16 +899,101 @@ class DeltaFollowingTest {
     }
 
     @Test
-    void aClusterWithOlderNodesRefuses() {
+    void aClusterWithOlderNodesTakesNoZone() {
         level = FeatureLevel.LEAST;
-        assertThatThrownBy(this::follow)
-                .hasMessageContainingAll("Delta", "upgraded")
+        assertThatThrownBy(() -> followIn("UTC"))
+                .hasMessageContaining("upgraded")
                 .hasFieldOrPropertyWithValue("code", ErrorCode.REFUSED);
         assertThat(server.tableNames()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "2026-07-01 09:00:00, 2026-07-01T08:00:00Z",
+        "2026-01-01T09:00:00.000001, 2026-01-01T09:00:00.000001Z",
+        "2026-07-01, 2026-06-30T23:00:00Z",
+        "2026-03-29 01:30:00, 2026-03-29T01:30:00Z",
+        "2026-10-25 01:30:00, 2026-10-25T00:30:00Z"
+    })
+    void aPartitionsTimeWithNoZoneNeedsItsWriters(String text, Instant meant) {
+        addAt(text);
+        assertThatThrownBy(this::follow)
+                .hasMessageContainingAll(text, "--zone")
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID);
+        followIn("Europe/London");
+        assertThat(column("seen")).containsOnly(SEEN, meant);
+    }
+
+    @Test
+    void suchATimeThatComesLaterWaitsForTheZoneAndCostsNoVersion() {
+        follow();
+        addAt("2026-07-01 09:00:00");
+        assertThatThrownBy(() -> column("id"))
+                .hasMessageContaining("--zone")
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_READY);
+        followIn("+01:00");
+        followIn("+01:00");
+        assertThatThrownBy(() -> followIn("UTC")).hasMessageContaining("has the zone +01:00");
+        assertThat(column("seen")).containsOnly(SEEN, Instant.parse("2026-07-01T08:00:00Z"));
+        assertThat(rowsOrErrorAt(0)).isEqualTo(3L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UTC, 2026-07-01T09:00:00Z, 2", "Europe/London, 2026-07-01T08:00:00Z, 3"})
+    void aTableThatWasFollowedUnderTheGuessWaitsForItsZone(String zone, Instant meant, long filesEver) {
+        whileStopped(() -> {
+            level = FeatureLevel.LEAST;
+            guessesUtc = true;
+        });
+        addAt("2026-07-01 09:00:00");
+        follow();
+        long firstId = server.table("t").files().all().findFirst().orElseThrow().id();
+        build("seen", List.of());
+        commit(operation("nothing"));
+        assertThat(column("seen")).contains(Instant.parse("2026-07-01T09:00:00Z"));
+        whileStopped(() -> {
+            level = FeatureLevel.NEWEST;
+            guessesUtc = false;
+        });
+        await().untilAsserted(() -> assertThatThrownBy(() -> column("seen")).hasMessageContaining("--zone"));
+        assertThat(Following.isOutdated(server.table("t"), server.table("t").instant()))
+                .isTrue();
+
+        followIn(zone);
+
+        assertThat(column("seen")).containsOnly(SEEN, meant);
+        assertThat(rowsOrErrorAt(1)).isEqualTo(ErrorCode.EXPIRED);
+        assertThat(rowsOrErrorAt(2)).isEqualTo(4L);
+        assertThat(server.table("t").index("index").ready()).isTrue();
+        assertThat(server.table("t").files().nextId() - firstId).isEqualTo(filesEver);
+    }
+
+    private void addAt(String time) {
+        write("b", 3);
+        commit(action("add", "b").replace(SEEN.toString(), time));
+    }
+
+    private void followIn(String zone) {
+        new NewFollowers(node, server)
+                .create("t", SourceName.ofDelta(PLACE), Retention.DEFAULT, ZoneId.of(zone), Caller.PRESENT);
+    }
+
     private Sources sources(ObjectStore seen) {
-        return new DeltaSources(Sources.NONE, seen, policy, scheduler, cache);
+        Sources real = new DeltaSources(Sources.NONE, seen, policy, scheduler, cache);
+        return !guessesUtc
+                ? real
+                : new Sources() {
+                    @Override
+                    public SourceHead look(SourceName name) {
+                        return real.look(name);
+                    }
+
+                    /** As a worker of 0.5.0. */
+                    @Override
+                    public SourceReader reader(String layout, ObjectStore files, Scheduler threads, ReadCache read) {
+                        return real.reader(layout.replaceFirst("}$", ",\"zone\":\"UTC\"}"), files, threads, read);
+                    }
+                };
     }
 
     private void whileStopped(Runnable work) {
@@ -1080,7 +1168,7 @@ class DeltaFollowingTest {
 
     private static String action(String verb, String path, int... deleted) {
         return """
-                {"%s":{"path":"%s","partitionValues":{"seen":"2020-01-02 03:04:05"},"size":1,"modificationTime":0,"dataChange":true,"deletionVector":%s}}""".formatted(
+                {"%s":{"path":"%s","partitionValues":{"seen":"2020-01-02T03:04:05Z"},"size":1,"modificationTime":0,"dataChange":true,"deletionVector":%s}}""".formatted(
                 verb, path, deleted.length == 0 ? null : DeltaJson.text(inline(RoaringBitmap.bitmapOf(deleted))));
     }
 

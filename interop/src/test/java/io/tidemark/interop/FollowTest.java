@@ -45,6 +45,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,6 +63,7 @@ import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.TableScan;
@@ -79,6 +81,7 @@ import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.PartitionUtil;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -186,18 +189,14 @@ class FollowTest {
         assertThat(fullComparisons()).isEqualTo(comparisonsAtStart + 1);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"variant", "default"})
-    void aColumnThatCannotBeReadFailsOnlyTheReadsThatNeedIt(String flaw) {
+    @Test
+    void aColumnThatCannotBeReadFailsOnlyTheReadsThatNeedIt() {
         create(3);
         append(0, 10, "north");
         follow();
-        (flaw.equals("variant")
-                        ? source.updateSchema().addColumn("odd", Types.VariantType.get())
-                        : source.updateSchema().addColumn("odd", Types.IntegerType.get(), Expressions.lit(7)))
-                .commit();
+        source.updateSchema().addColumn("odd", Types.VariantType.get()).commit();
         assertThat(lookUp("id", 1, Read.latest().columns("code"))).containsExactly(List.of("c1"));
-        assertFails(ErrorCode.INVALID, flaw, () -> lookUp("id", 1, Read.latest()));
+        assertFails(ErrorCode.INVALID, "variant", () -> lookUp("id", 1, Read.latest()));
         assertFails(
                 ErrorCode.INVALID, "odd", () -> lookUp("id", 1, Read.latest().columns("odd")));
         assertThat(index("id").verify().exact()).isTrue();
@@ -567,7 +566,7 @@ class FollowTest {
     }
 
     @Test
-    void timesAndFixedBytesAreReadAsStoredAndADefaultIsRefused() throws IOException {
+    void timesAndFixedBytesAreReadAsStored() throws IOException {
         create(3);
         source.updateSchema()
                 .addColumn("due", Types.TimeType.get())
@@ -596,10 +595,140 @@ class FollowTest {
                             .planFiles())
                     .hasSize(1);
         }
+    }
+
+    @Test
+    void filesThatLackAColumnHaveItsDefaultAndAreNotIndexedAgain() throws IOException {
+        create(3);
+        append(0, 10, "north");
+        follow();
+        long first = current();
         source.updateSchema()
                 .addColumn("rank", Types.IntegerType.get(), Expressions.lit(5))
+                .addColumn(
+                        "due",
+                        Types.DateType.get(),
+                        Expressions.lit("2027-01-05").to(Types.DateType.get()))
+                .addColumn("note", Types.StringType.get(), Expressions.lit(""))
                 .commit();
-        assertFails(ErrorCode.INVALID, "'rank': a default value", () -> cluster.scan(name));
+        files = new SourceFiles(source);
+        source.newAppend()
+                .appendFile(files.data(List.<Object[]>of(new Object[] {10, "c1", "north", null, null, "x"})))
+                .commit();
+        check();
+        cluster.client
+                .table(name)
+                .createIndex(IndexDefinition.of("rank", "rank"))
+                .awaitReady();
+        source.updateSchema().updateColumn("rank", Types.LongType.get()).commit();
+
+        assertThat(lookUp("rank", 5, Read.latest()))
+                .hasSize(10)
+                .contains(List.of("1", "c1", "north", "5", "2027-01-05", ""));
+        assertThat(lookUp("rank", 5, Read.latest().atSnapshot(first))).hasSize(10);
+        assertThat(rowsServed(Expressions.equal("rank", 5))).hasSize(10);
+        assertThat(index("rank").verify().exact()).isTrue();
+        assertThat(fullComparisons()).isEqualTo(comparisonsAtStart + 1);
+    }
+
+    @Test
+    void aPartitionOfNullsDoesNotHaveTheDefault() throws IOException {
+        create(3);
+        mapNames();
+        redefine(defaulted("region", "none"), false);
+        addMigrated(7, "region=__HIVE_DEFAULT_PARTITION__");
+        addMigrated(1, "region=__HIVE_DEFAULT_PARTITION__");
+        follow();
+        assertThat(cluster.scan(name))
+                .hasSize(2)
+                .allMatch(row -> !"none".equals(row.get(2)) && !"old".equals(row.get(2)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false})
+    void aSnapshotOfAnotherDefaultIsNotAnsweredByTodaysIndex(boolean rolledBack) throws IOException {
+        create(3);
+        append(0, 10, "north");
+        source.updateSchema()
+                .addColumn("service", Types.StringType.get(), Expressions.lit("standard"))
+                .commit();
+        files = new SourceFiles(source);
+        source.newAppend()
+                .appendFile(files.data(List.<Object[]>of(new Object[] {10, "c1", "north", "standard"})))
+                .commit();
+        long defaulted = current();
+        follow();
+        redefine(defaulted("service", null), true);
+        source.newAppend()
+                .appendFile(files.data(List.<Object[]>of(new Object[] {11, "c1", "north", "express"})))
+                .commit();
+        cluster.client
+                .table(name)
+                .createIndex(IndexDefinition.of("service", "service"))
+                .awaitReady();
+        if (rolledBack) {
+            source.manageSnapshots().setCurrentSnapshot(defaulted).commit();
+        }
+        check();
+
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            assertThat(tidemark.loadTable(TableIdentifier.of("default", name))
+                            .newScan()
+                            .useSnapshot(defaulted)
+                            .filter(Expressions.equal("service", "standard"))
+                            .planFiles())
+                    .hasSize(2);
+        }
+        source.newAppend().commit();
+        check();
+        assertFails(
+                ErrorCode.EXPIRED,
+                "expired",
+                () -> lookUp("service", "standard", Read.latest().atSnapshot(defaulted)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"timestamp, 2027-01-05T00:00", "timestamp_ns, 1799107200000000000"})
+    void aDateThatIsPromotedIsItsMidnight(String type, String midnight) {
+        create(3);
+        source.updateSchema().addColumn("day", Types.DateType.get()).commit();
+        source.newAppend()
+                .appendFile(new SourceFiles(source)
+                        .data(List.<Object[]>of(new Object[] {1, "c1", "north", java.time.LocalDate.of(2027, 1, 5)})))
+                .commit();
+        follow();
+        long dated = current();
+        cluster.client.table(name).createIndex(IndexDefinition.of("day", "day")).awaitReady();
+        redefine(
+                field -> field.name().equals("day")
+                        ? optional(field.fieldId(), "day", Types.fromPrimitiveString(type))
+                        : field,
+                false);
+
+        assertThat(cluster.scan(name).getFirst().getLast()).startsWith(midnight);
+        index("day").awaitReady();
+        assertThat(lookUp("day", midnight, Read.latest().atSnapshot(dated))).hasSize(1);
+    }
+
+    private static UnaryOperator<Types.NestedField> defaulted(String column, @Nullable String value) {
+        return field -> !field.name().equals(column)
+                ? field
+                : Types.NestedField.optional(column)
+                        .withId(field.fieldId())
+                        .ofType(field.type())
+                        .withInitialDefault(value == null ? null : Expressions.lit(value))
+                        .build();
+    }
+
+    /** As only a replacement, or another library, can. */
+    private void redefine(UnaryOperator<Types.NestedField> change, boolean emptied) {
+        var operations = ((HasTableOperations) source).operations();
+        TableMetadata before = operations.refresh();
+        Schema schema =
+                new Schema(before.schema().columns().stream().map(change).toList());
+        TableMetadata.Builder after = TableMetadata.buildFrom(before).setCurrentSchema(schema, before.lastColumnId());
+        operations.commit(before, (emptied ? after.removeRef("main") : after).build());
+        source.refresh();
     }
 
     @Test
@@ -1890,7 +2019,7 @@ class FollowTest {
                 ErrorCode.REFUSED,
                 "follows rest.db.",
                 () -> cluster.client.post("/v1/tables/" + name + "/columns", Map.of("name", "x", "type", "int")));
-        cluster.client.post("/v1/tables/" + name + "/clean", Map.of("retain_seconds", 0, "purge", true));
+        cluster.client.table(name).upkeep().clean(Duration.ZERO, true);
         check();
         table.drop();
         assertThat(sourceFiles()).isEqualTo(before);

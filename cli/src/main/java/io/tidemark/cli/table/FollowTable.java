@@ -12,6 +12,7 @@ import io.tidemark.store.Locations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,6 +39,13 @@ public final class FollowTable extends TableBoundCommand {
     private @Nullable String delta;
 
     @Option(
+            names = "--zone",
+            paramLabel = "ZONE",
+            description =
+                    "For Delta: the writers' time zone, if a partition's time names none. It can also be given once to a table that follows already.")
+    private @Nullable ZoneId zone;
+
+    @Option(
             names = "--retain",
             paramLabel = "TIME",
             converter = Durations.class,
@@ -62,15 +70,18 @@ public final class FollowTable extends TableBoundCommand {
 
     private Table follow(TidemarkClient client, String name) {
         if (delta != null && source == null) {
-            return client.followDelta(
-                    name,
-                    Locations.hasScheme(delta)
-                            ? delta
-                            : Locations.withoutDots(Path.of(delta)).toUri().toString(),
-                    retention);
+            String uri = Locations.hasScheme(delta)
+                    ? delta
+                    : Locations.withoutDots(Path.of(delta)).toUri().toString();
+            return zone == null
+                    ? client.followDelta(name, uri, retention)
+                    : client.followDelta(name, uri, retention, zone);
         }
         if (delta != null || source == null) {
             throw ErrorCode.INVALID.error("Give either CATALOG.NAMESPACE.NAME or --delta URI");
+        }
+        if (zone != null) {
+            throw ErrorCode.INVALID.error("Only a Delta table takes --zone, since Iceberg's partitions need none");
         }
         String[] parts = source.split("\\.", 2);
         if (parts.length < 2 || !parts[1].contains(".")) {

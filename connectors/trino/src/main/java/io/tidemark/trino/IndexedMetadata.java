@@ -30,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.types.Types;
@@ -119,17 +121,19 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
     }
 
     /** An index does not know the value that a column's default gives to older rows. */
-    private static Indexes withoutDefaults(Indexes indexes, Table table) {
-        return indexes.list().isEmpty()
-                ? indexes
-                : new Indexes(
-                        indexes.list().stream()
-                                .filter(index -> index.fields().stream()
-                                        .noneMatch(field ->
-                                                table.schema().findField(field.id()) instanceof Types.NestedField column
-                                                        && column.initialDefaultLiteral() != null))
-                                .toList(),
-                        "The indexed columns have defaults");
+    private static Indexes withoutDefaults(Indexes indexes, IcebergTableHandle query) {
+        if (indexes.list().isEmpty()) {
+            return indexes;
+        }
+        // Time travel reads by the snapshot's schema, which is not the table's.
+        Schema schema = SchemaParser.fromJson(query.getTableSchemaJson());
+        return new Indexes(
+                indexes.list().stream()
+                        .filter(index -> index.fields().stream()
+                                .noneMatch(field -> schema.findField(field.id()) instanceof Types.NestedField column
+                                        && column.initialDefaultLiteral() != null))
+                        .toList(),
+                "The indexed columns have defaults");
     }
 
     private Prospect prospect(ConnectorSession session, IcebergTableHandle handle) {
@@ -154,7 +158,7 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
                 return new Prospect.None("The table's metadata lacks its UUID or the snapshot");
             }
             Source source = Source.iceberg(uuid, table.location());
-            Indexes indexes = withoutDefaults(client.indexes(source), table);
+            Indexes indexes = withoutDefaults(client.indexes(source), handle);
             return indexes.list().isEmpty()
                     ? new Prospect.None(indexes.reason())
                     : new Prospect.Indexed(

@@ -2,6 +2,8 @@ package io.tidemark.engine.command;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Since;
 import io.tidemark.engine.follow.Follower;
 import io.tidemark.timeline.change.FollowingBegun;
 import io.tidemark.timeline.state.SourceName;
@@ -10,6 +12,7 @@ import java.time.Duration;
 /** The commands of a followed table. See {@link Follower#catchUp} for their errors. */
 @JsonSubTypes({
     @JsonSubTypes.Type(FollowCommand.BeginFollowing.class),
+    @JsonSubTypes.Type(FollowCommand.NameZone.class),
     @JsonSubTypes.Type(FollowCommand.CatchUp.class),
     @JsonSubTypes.Type(FollowCommand.GoOnCatchingUp.class),
     @JsonSubTypes.Type(FollowCommand.DoubtInstant.class),
@@ -29,6 +32,22 @@ public interface FollowCommand extends Command {
         @Override
         public Duration timeout() {
             return Duration.ofHours(12);
+        }
+    }
+
+    /** A table gets its zone once, so a late copy can undo nothing. */
+    @Since(NameZone.FEATURE_LEVEL)
+    record NameZone(String tableId, String zone) implements FollowCommand {
+        public static final int FEATURE_LEVEL = 6;
+
+        @Override
+        public long run(Leadership leader) {
+            if (!leader.term().state().id().equals(tableId)) {
+                throw ErrorCode.NOT_FOUND.error(
+                        "Table '" + leader.term().state().name() + "' has been dropped");
+            }
+            leader.follower().nameZone(zone);
+            return leader.term().state().instant();
         }
     }
 

@@ -1,7 +1,6 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
@@ -20,6 +19,7 @@ import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.HashSet;
@@ -417,6 +417,13 @@ public final class Follower {
         catchUp(patience);
     }
 
+    /** The table need not wait for the pause after a try that lacked the zone. */
+    public void nameZone(String zone) {
+        term.record(TableAltered.noting(HeaderNote.PARTITION_ZONE, zone));
+        retryAtOnce.set(true);
+        var unused = runs.next();
+    }
+
     /** Takes in afresh the files whose dead rows are no longer known. All earlier snapshots expire. */
     public void retake(Set<Long> fileIds) {
         Retake retake = new Retake(fileIds, new AtomicBoolean());
@@ -438,10 +445,6 @@ public final class Follower {
     public void doubt(long instant) {
         checks.doubt(instant);
         var unused = runs.next();
-    }
-
-    public static boolean isAtLevel4(TableState state) {
-        return state.header().level() >= FeatureLevel.declaredOn(SourceCompared.class);
     }
 
     /** Reads of the latest wait for it, or get its error. */
@@ -577,6 +580,9 @@ public final class Follower {
         Map<String, String> meanwhile = new TreeMap<>(following().noted().unreadable());
         meanwhile.putAll(notes.unreadable());
         note(new Following.Notes(notes.memory(), meanwhile));
+        if (following().position() instanceof SourceSnapshot position && head.mayHaveMisread(position)) {
+            outdated.addAllFollowed();
+        }
         reusedNames.expect(head);
         if (!head.schema().equals(term.state().schema()) || !head.displacedIds().isEmpty()) {
             if (following().position() != null
@@ -627,6 +633,7 @@ public final class Follower {
             mirror.mend(head, census.entries(head), findings.replaced());
             toMend = null;
         }
+        outdated.addThoseOfOtherColumns(head);
         outdated.expire();
         reusedNames.settle(head);
     }

@@ -1,11 +1,15 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.source.SourceHead;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.change.NamesReused;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Following.Reuse;
+import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableState;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +26,8 @@ final class OutdatedSnapshots {
     }
 
     private final Term term;
+    private @Nullable Schema comparedWith;
+    private long comparedBefore;
 
     OutdatedSnapshots(Term term) {
         this.term = term;
@@ -30,6 +36,26 @@ final class OutdatedSnapshots {
     /** Before the record that changes their values. */
     void addAllFollowed() {
         set(new Reuse(0, Following.PENDING, term.state().snapshots().lastKey()));
+    }
+
+    /**
+     * For a table that has reached the head. A rollback makes a snapshot of other columns the latest, which is right only until the
+     * next one comes. Earlier releases also took the loss of a default for no change.
+     */
+    void addThoseOfOtherColumns(SourceHead head) {
+        NavigableMap<Long, Snapshot> snapshots = term.state().snapshots();
+        if (!any()) {
+            long from = head.schema().equals(comparedWith) ? comparedBefore : 0;
+            snapshots.headMap(snapshots.lastKey(), false).descendingMap().values().stream()
+                    .takeWhile(snapshot -> snapshot.instant() >= from)
+                    .filter(snapshot -> head.schemaOfFollowed(snapshot.id())
+                            .filter(then -> Retyping.between(then, head))
+                            .isPresent())
+                    .findFirst()
+                    .ifPresent(last -> set(new Reuse(0, Following.PENDING, last.instant())));
+            comparedWith = head.schema();
+            comparedBefore = snapshots.lastKey();
+        }
     }
 
     boolean any() {

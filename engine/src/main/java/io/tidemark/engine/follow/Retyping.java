@@ -5,9 +5,10 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
-/** A change of a column's type that is no widening. Only a replacement makes one, and earlier values may not survive it. */
+/** A change of a column's default, or one of its type that is no widening. Only a replacement makes one, and earlier values may not survive it. */
 final class Retyping {
     private Retyping() {}
 
@@ -15,14 +16,15 @@ final class Retyping {
         if (before.equals(now.schema())) {
             return false;
         }
-        Map<Integer, Type> types = typesById(now.schema());
-        return typesById(before).entrySet().stream()
-                .anyMatch(
-                        old -> types.get(old.getKey()) instanceof Type type && !now.keepsValues(old.getValue(), type));
+        Map<Integer, Column> fields = SourceHead.fieldsIn(now.schema().columns())
+                .collect(Collectors.toMap(Column::id, field -> field, (one, _) -> one));
+        return SourceHead.fieldsIn(before.columns())
+                .anyMatch(old -> fields.get(old.id()) instanceof Column field && !keepsValues(old, field, now));
     }
 
-    private static Map<Integer, Type> typesById(Schema schema) {
-        return SourceHead.fieldsIn(schema.columns())
-                .collect(Collectors.toMap(Column::id, Column::type, (one, _) -> one));
+    private static boolean keepsValues(Column old, Column field, SourceHead now) {
+        return Objects.equals(old.defaultValue(), field.defaultValue())
+                && (now.keepsValues(old.type(), field.type())
+                        || (old.type() == Type.Primitive.DATE && field.heldDates()));
     }
 }

@@ -2,7 +2,6 @@ package io.tidemark.engine.follow;
 
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.source.SourceHead;
-import io.tidemark.format.parquet.FieldNames;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.store.ObjectInfo;
@@ -40,7 +39,7 @@ record StaleFiles(Storage node, TableState state) {
     }
 
     boolean mayBeRebound(LiveFiles.Entry entry, SourceHead head) {
-        return sourceOf(entry).binding().names() instanceof FieldNames names && head.mayBindOtherwise(names);
+        return head.mayBindOtherwise(sourceOf(entry).binding(), entry.provenance());
     }
 
     /** Those that give other values as they are bound now. */

@@ -1,10 +1,11 @@
 package io.tidemark.engine.source;
 
-import io.tidemark.format.parquet.FieldNames;
+import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
+import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +28,11 @@ public interface SourceHead {
     /** The same for a table that follows the source. Throws {@code invalid} if another source has taken that one's place. */
     default SourceHead seenBy(TableState state) {
         Objects.requireNonNull(state.following()).checkSameSource(uuid());
+        return atLevel(state.header().level());
+    }
+
+    /** With only the columns that a table of this feature level can hold. */
+    default SourceHead atLevel(int level) {
         return this;
     }
 
@@ -70,6 +76,11 @@ public interface SourceHead {
 
     /** The columns that a snapshot was made with. Empty if they are unknown, or those of the last one followed. */
     default Optional<Schema> schemaOf(SourceSnapshot snapshot) {
+        return Optional.empty();
+    }
+
+    /** Likewise for any that the table retains, if a change of its columns could have gone unnoticed. It makes no request. */
+    default Optional<Schema> schemaOfFollowed(long snapshotId) {
         return Optional.empty();
     }
 
@@ -153,9 +164,14 @@ public interface SourceHead {
         return true;
     }
 
-    /** Whether other rules could give other values to a file that is bound by these names. */
-    default boolean mayBindOtherwise(FieldNames names) {
-        return true;
+    /** Whether an earlier release may have guessed values of that snapshot, and so of any before it. It is then not bound as now. */
+    default boolean mayHaveMisread(SourceSnapshot followed) {
+        return false;
+    }
+
+    /** Whether other rules could give other values to a file that is bound so. */
+    default boolean mayBindOtherwise(Binding binding, Provenance provenance) {
+        return binding.names() != null;
     }
 
     /** Whether the table takes two spellings of this file's path for one, though the source tells them apart. */

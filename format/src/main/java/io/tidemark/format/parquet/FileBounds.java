@@ -182,7 +182,7 @@ final class FileBounds {
         if (bound == null || (leaf.width() > 0 && bound.length != leaf.width())) {
             return null;
         }
-        Conversion conversion = Objects.requireNonNull(Conversions.widening(leaf, column.type()));
+        Conversion conversion = Objects.requireNonNull(Conversions.widening(leaf, column));
         try {
             Object value = conversion.value(bound, 0, bound.length);
             // Readers do not agree on where such text sorts.

@@ -442,8 +442,7 @@ public final class ParquetFiles {
         return inTurn(HeapAccount.CHECKED_FOOTERS, source.footerLength(), () -> {
             FileMetaData metadata = trailer.decode();
             Footer footer = Footer.of(trailer, metadata);
-            ValueCheck check =
-                    new ValueCheck(file, footer, metadata, scheduler, ValueCheck.Reach.DOUBTFUL_TO_OTHERS);
+            ValueCheck check = new ValueCheck(file, footer, metadata, scheduler, ValueCheck.Reach.DOUBTFUL_TO_OTHERS);
             check.run(new Projection(source.location(), footer, source.binding(), List.of(column)).sources());
             return check.foundFalseBounds();
         });

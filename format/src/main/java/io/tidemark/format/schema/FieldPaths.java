@@ -110,7 +110,7 @@ public final class FieldPaths {
             List<Column.Step> path = new ArrayList<>(stepsTo(parent));
             path.add(new Column.Step(child.id(), child.name(), list));
             String name = parent.name() + (list ? "[]" : "." + child.name());
-            Column field = new Column(child.id(), name, child.type(), false, List.copyOf(path));
+            Column field = new Column(child.id(), name, child.type(), false, List.copyOf(path), child.olderFiles());
             return Stream.concat(Stream.of(field), within(field));
         });
     }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds one of a source's files as Iceberg would: by its partition, and then by field ids or else the name mapping. */
 record FileBinding(SourceFile file, SourceLayout layout) {
+    /** Keeps a column from its default, which is only for files whose binding says nothing of it. */
+    private static final String NO_FIELD = "";
+
     Binding of(List<FileField> fields) {
         Map<Integer, String> names = new HashMap<>();
         boolean hasIds = collectIds(fields, names);
@@ -42,6 +45,10 @@ record FileBinding(SourceFile file, SourceLayout layout) {
             if (text == null) {
                 // A constant cannot be null, but a column that is bound to no field is.
                 byNames |= file.holdsRows() && names.remove(id) != null;
+                if (file.holdsRows() && layout.defaulted().contains(id)) {
+                    names.put(id, NO_FIELD);
+                    byNames = true;
+                }
             } else if (file.holdsRows() || !names.containsKey(id)) {
                 constants.put(id, constant(layout.everyColumn().findField(id), text));
             }
@@ -98,11 +105,7 @@ record FileBinding(SourceFile file, SourceLayout layout) {
 
     /** From the text of Iceberg's internal value, in which times are numbers and bytes are hex, to a binding's. */
     private static String constant(NestedField field, String text) {
-        Type type = SourceColumns.of(new org.apache.iceberg.Schema(
-                        NestedField.optional(field.fieldId(), field.name(), field.type())))
-                .readable()
-                .getFirst()
-                .type();
+        Type type = SourceColumns.typeOf(field);
         Object internal = switch (field.type().typeId()) {
             case DATE -> Integer.valueOf(text);
             case TIMESTAMP -> Long.valueOf(text);

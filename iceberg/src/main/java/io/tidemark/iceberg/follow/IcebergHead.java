@@ -2,12 +2,17 @@ package io.tidemark.iceberg.follow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourceHead.Logged;
+import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Column.OlderFiles;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Type.Primitive;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.MetadataJson;
+import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.SourceSnapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,14 +33,43 @@ import org.apache.iceberg.types.Types.NestedField;
  * its files were bound, in fields that Iceberg's parser and earlier releases ignore.
  *
  * @param place where the table's location leads
+ * @param level the feature level of the table that follows it
+ * @param knowsDefaults the source has had some, and that table reads them
  */
-record IcebergHead(String catalog, TableMetadata metadata, SourceColumns columns, String place, String rules)
+record IcebergHead(
+        String catalog,
+        TableMetadata metadata,
+        SourceColumns columns,
+        String place,
+        String rules,
+        int level,
+        boolean knowsDefaults)
         implements SourceHead {
     static final String PLACE = "tidemark-place";
     static final String RULES = "tidemark-rules";
 
+    /** Its files' bindings tell a partition of nulls from a missing column, which has the default. */
+    private static final String KNOWS_DEFAULTS = "tidemark-defaults";
+
     IcebergHead(String catalog, TableMetadata metadata, String place) {
-        this(catalog, metadata, SourceColumns.of(metadata.schema()), place, SourceLayout.rules(metadata));
+        this(catalog, metadata, place, FeatureLevel.NEWEST);
+    }
+
+    private IcebergHead(String catalog, TableMetadata metadata, String place, int level) {
+        this(
+                catalog,
+                metadata,
+                SourceColumns.of(metadata, metadata.schema(), level),
+                place,
+                SourceLayout.rules(metadata),
+                level,
+                level >= OlderFiles.FEATURE_LEVEL
+                        && SourceLayout.defaultedFields(metadata).findAny().isPresent());
+    }
+
+    @Override
+    public SourceHead atLevel(int other) {
+        return other == level ? this : new IcebergHead(catalog, metadata, place, other);
     }
 
     @Override
@@ -50,14 +84,21 @@ record IcebergHead(String catalog, TableMetadata metadata, SourceColumns columns
 
     @Override
     public Optional<Schema> schemaOf(SourceSnapshot snapshot) {
-        return Optional.ofNullable(metadata.snapshot(snapshot.id()))
+        return schemaOfFollowed(snapshot.id());
+    }
+
+    @Override
+    public Optional<Schema> schemaOfFollowed(long snapshotId) {
+        return Optional.ofNullable(metadata.snapshot(snapshotId))
                 .map(org.apache.iceberg.Snapshot::schemaId)
                 .map(metadata.schemasById()::get)
                 .or(() -> Optional.of(metadata.schema())
                         .filter(_ -> metadata.schemas().size() == 1))
-                .map(then -> then.schemaId() == metadata.currentSchemaId()
-                        ? schema()
-                        : new Schema(SourceColumns.of(then).readable(), List.of()));
+                .map(then -> then.schemaId() == metadata.currentSchemaId() ? schema() : withDefaults(then));
+    }
+
+    private Schema withDefaults(org.apache.iceberg.Schema then) {
+        return new Schema(SourceColumns.of(metadata, then, FeatureLevel.NEWEST).readable(), List.of());
     }
 
     @Override
@@ -65,7 +106,7 @@ record IcebergHead(String catalog, TableMetadata metadata, SourceColumns columns
         int known = listingOf(followed).path("schema-id").asInt(-1);
         return Optional.of(metadata.schemas().stream()
                 .filter(later -> later.schemaId() > known)
-                .map(later -> new Schema(SourceColumns.of(later).readable(), List.of()))
+                .map(this::withDefaults)
                 .toList());
     }
 
@@ -134,7 +175,33 @@ record IcebergHead(String catalog, TableMetadata metadata, SourceColumns columns
 
     @Override
     public boolean bindsAsAt(SourceSnapshot followed) {
-        return listingOf(followed).path(RULES).asText().equals(rules);
+        return listingOf(followed).path(RULES).asText().equals(rules) && !mayHaveMisread(followed);
+    }
+
+    @Override
+    public boolean mayHaveMisread(SourceSnapshot followed) {
+        JsonNode listing = listingOf(followed);
+        return !listing.has(KNOWS_DEFAULTS)
+                && metadata.schemasById().get(listing.path("schema-id").asInt(-1))
+                        instanceof org.apache.iceberg.Schema then
+                && isPartitionedByADefault(then);
+    }
+
+    @Override
+    public boolean mayBindOtherwise(Binding binding, Provenance provenance) {
+        return binding.names() != null || isPartitionedByADefault(metadata.schema());
+    }
+
+    private boolean isPartitionedByADefault(org.apache.iceberg.Schema schema) {
+        return level >= OlderFiles.FEATURE_LEVEL
+                && SourceLayout.partitionSources(metadata)
+                        .anyMatch(id ->
+                                schema.findField(id) instanceof NestedField field && field.initialDefault() != null);
+    }
+
+    @Override
+    public boolean widens(io.tidemark.format.schema.Type from, io.tidemark.format.schema.Type to) {
+        return metadata.formatVersion() >= 3 && from == Primitive.DATE && to == Primitive.TIMESTAMP;
     }
 
     @Override
@@ -205,14 +272,17 @@ record IcebergHead(String catalog, TableMetadata metadata, SourceColumns columns
     }
 
     private SourceSnapshot describe(org.apache.iceberg.Snapshot snapshot) {
+        ObjectNode listing = ((ObjectNode) Json.parse(SnapshotParser.toJson(snapshot, false)))
+                .put(PLACE, place)
+                .put(RULES, rules);
+        if (knowsDefaults) {
+            listing.put(KNOWS_DEFAULTS, true);
+        }
         return new SourceSnapshot(
                 snapshot.snapshotId(),
                 parentOf(snapshot),
                 snapshot.timestampMillis(),
                 Objects.requireNonNullElse(snapshot.operation(), "commit"),
-                ((ObjectNode) Json.parse(SnapshotParser.toJson(snapshot, false)))
-                        .put(PLACE, place)
-                        .put(RULES, rules)
-                        .toString());
+                listing.toString());
     }
 }

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param mapping for files with no field ids
  * @param dropped the ids of the columns that some spec uses and the table no longer has
  * @param defaulted the ids of the fields that have had a default for old rows
+ * @param dated the ids of the timestamps that have been dates
  * @param inner the fields of structs, which equality deletes may name too
  * @param spelled see {@link IcebergHead#layout}
  * @param hash of all this, for the keys of caches
@@ -46,6 +47,7 @@ record SourceLayout(
         @Nullable MappedFields mapping,
         Set<Integer> dropped,
         Set<Integer> defaulted,
+        Set<Integer> dated,
         JsonNode inner,
         boolean spelled,
         long hash) {
@@ -66,7 +68,14 @@ record SourceLayout(
         return partitionSources(metadata).filter(id -> metadata.schema().findField(id) == null);
     }
 
-    private static Stream<Integer> partitionSources(TableMetadata metadata) {
+    static Stream<Integer> defaultedFields(TableMetadata metadata) {
+        return schemasOf(metadata)
+                .flatMap(schema -> schema.idToName().keySet().stream()
+                        .filter(id -> schema.findField(id).initialDefaultLiteral() != null))
+                .distinct();
+    }
+
+    static Stream<Integer> partitionSources(TableMetadata metadata) {
         return metadata.specs().stream()
                 .flatMap(spec -> spec.fields().stream())
                 .map(PartitionField::sourceId)
@@ -98,11 +107,11 @@ record SourceLayout(
                 .put("spelled", spelled)
                 .put("mapping", metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING));
         droppedPartitionSources(metadata).forEach(layout.putArray("dropped")::add);
+        defaultedFields(metadata).forEach(layout.putArray("defaulted")::add);
         schemasOf(metadata)
-                .flatMap(schema -> schema.idToName().keySet().stream()
-                        .filter(id -> schema.findField(id).initialDefaultLiteral() != null))
+                .flatMap(schema -> SourceColumns.promotedDates(metadata, schema).stream())
                 .distinct()
-                .forEach(layout.putArray("defaulted")::add);
+                .forEach(id -> layout.withArrayProperty("dated").add(id));
         ObjectNode inner = layout.putObject("inner");
         schemasOf(metadata)
                 .flatMap(schema -> schema.columns().stream())
@@ -153,6 +162,7 @@ record SourceLayout(
                             : null,
                     layout.path("dropped").valueStream().map(JsonNode::asInt).collect(Collectors.toSet()),
                     layout.path("defaulted").valueStream().map(JsonNode::asInt).collect(Collectors.toSet()),
+                    layout.path("dated").valueStream().map(JsonNode::asInt).collect(Collectors.toSet()),
                     layout.path("inner"),
                     layout.path("spelled").asBoolean(),
                     KeyHash.of(described.getBytes(StandardCharsets.UTF_8)));
@@ -183,6 +193,7 @@ record SourceLayout(
         Column flat = SourceColumns.of(new org.apache.iceberg.Schema(field))
                 .readable()
                 .getFirst();
-        return path.isEmpty() ? flat : new Column(id, flat.name(), flat.type(), false, path);
+        return new Column(id, flat.name(), flat.type(), false, path.isEmpty() ? null : path)
+                .with(dated.contains(id) ? new Column.OlderFiles(null, true) : null);
     }
 }

@@ -12,6 +12,7 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.iceberg.follow.IcebergSources;
+import io.tidemark.iceberg.follow.SourceColumns;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.IcebergView;
@@ -43,14 +44,25 @@ import org.apache.iceberg.types.Types.NestedField;
 final class IndexedSnapshot {
     /**
      * @param names the schema in which {@code certain} is meant
+     * @param theirs each schema that the client may be using
      * @param certain the part of the filter that has only one meaning
      */
     record Query(
             JsonNode request,
             long snapshotId,
             org.apache.iceberg.Schema names,
+            List<org.apache.iceberg.Schema> theirs,
             Expression filter,
-            Expression certain) {}
+            Expression certain) {
+        Query(
+                JsonNode request,
+                long snapshotId,
+                org.apache.iceberg.Schema names,
+                Expression filter,
+                Expression certain) {
+            this(request, snapshotId, names, List.of(names), filter, certain);
+        }
+    }
 
     /** A file of matching rows, as a plan names it and as it is read here. */
     record Copy(DataFile file, ParquetSource source) {}
@@ -90,18 +102,19 @@ final class IndexedSnapshot {
             Planning planning, IcebergSources sources, Server server, TableState state, Query query) {
         try {
             // Finding the instant may mean a wait for the table to catch up.
-            if (indexedAs(query.names(), state).columns().stream()
-                    .noneMatch(new PlanRequest(query.request())::filtersOn)) {
+            if (indexedAs(query, state).columns().stream().noneMatch(new PlanRequest(query.request())::filtersOn)) {
                 return Optional.empty();
             }
             long at = server.source(state).instantOf(query.snapshotId());
             TableState now = server.table(state.name());
-            if (!now.id().equals(state.id()) || !server.source(state).hasRightDeletes(at)) {
+            if (!now.id().equals(state.id())
+                    || Following.isOutdated(now, at)
+                    || !server.source(state).hasRightDeletes(at)) {
                 return Optional.empty();
             }
             Filter filter = Filters.of(
                     query.certain(),
-                    new IcebergView(indexedAs(query.names(), now), Map.of()),
+                    new IcebergView(indexedAs(query, now), Map.of()),
                     new PlanRequest(query.request()).caseSensitive());
             Plan plan = new Planner(server.reader(state), now, at).plan(filter, planning.memory());
             planning.indexesUsed().accept(now, plan.indexes());
@@ -256,19 +269,24 @@ final class IndexedSnapshot {
         return Locations.isFileUri(IcebergPaths.toUri(path));
     }
 
-    /** The indexed columns, under the names that a filter has for them, unless their values were of another kind then. */
-    private static Schema indexedAs(org.apache.iceberg.Schema names, TableState state) {
+    /** The indexed columns, under the names that a filter has for them, unless their values were of another kind then, or had another default. */
+    private static Schema indexedAs(Query query, TableState state) {
+        org.apache.iceberg.Schema names = query.names();
         List<Column> columns = state.indexes().values().stream()
                 .filter(Index::ready)
                 .flatMap(index -> index.spec().terms().fields().stream())
                 .filter(field -> !field.inList())
                 .distinct()
+                .filter(indexed -> query.theirs().stream()
+                        .flatMap(schema -> Stream.ofNullable(schema.findField(indexed.id())))
+                        .allMatch(field -> Objects.equals(SourceColumns.defaultOf(field), indexed.defaultValue())))
                 .flatMap(indexed -> Stream.ofNullable(names.findField(indexed.id()))
                         .map(field -> NestedField.optional(
                                 field.fieldId(), names.findColumnName(field.fieldId()), field.type()))
                         .map(field -> Following.indexed(IcebergSchemas.columnsOf(new org.apache.iceberg.Schema(field))
                                 .getFirst()))
-                        .filter(column -> column.type().equals(indexed.type())))
+                        .filter(column -> column.type().equals(indexed.type()))
+                        .map(column -> column.with(indexed.olderFiles())))
                 .toList();
         return new Schema(columns, List.of());
     }

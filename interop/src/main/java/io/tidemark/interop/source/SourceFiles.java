@@ -18,6 +18,7 @@ import org.apache.iceberg.PartitionKey;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.deletes.BaseDVFileWriter;
+import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.io.OutputFileFactory;
 import org.apache.iceberg.types.Types.NestedField;
 
@@ -93,6 +94,12 @@ public record SourceFiles(Table table) {
     }
 
     private ParquetSource write(org.apache.iceberg.Schema schema, List<Object[]> rows) {
-        return StockClients.write(table, IcebergSchemas.columnsOf(schema), rows);
+        var withoutDefaults = new org.apache.iceberg.Schema(schema.columns().stream()
+                .map(field -> NestedField.from(field)
+                        .withInitialDefault((Literal<?>) null)
+                        .withWriteDefault((Literal<?>) null)
+                        .build())
+                .toList());
+        return StockClients.write(table, IcebergSchemas.columnsOf(withoutDefaults), rows);
     }
 }

@@ -16,12 +16,16 @@ import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.plan.SourceDirectory;
 import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.SourceSnapshot;
+import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -39,12 +43,13 @@ record FollowRoutes(NodeContext context, Server server, SourceDirectory sources)
     }
 
     /** What a followed table's description says about its source. */
-    static ObjectNode view(Following following, Optional<Duration> lag) {
+    static ObjectNode view(TableHeader header, Following following, Optional<Duration> lag) {
         SourceSnapshot position = following.position();
         SourceName source = following.source();
         ObjectNode named = source.delta()
                 ? Json.object().put("delta", source.table())
                 : Json.object().put("catalog", source.catalog()).put("source", source.table());
+        HeaderNote.PARTITION_ZONE.in(header).ifPresent(zone -> named.put("zone", zone));
         return named.put(
                         "snapshot_id", position == null || position.id() == SourceSnapshot.NO_ID ? null : position.id())
                 .put("lag_seconds", lag.map(time -> time.toMillis() / 1000.0).orElse(null))
@@ -68,6 +73,16 @@ record FollowRoutes(NodeContext context, Server server, SourceDirectory sources)
         }
     }
 
+    private static ZoneId zoneOf(String text) {
+        try {
+            return ZoneId.of(text);
+        } catch (DateTimeException e) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid zone '" + Values.abbreviate(text) + "': expected one such as UTC, Europe/London or +05:30",
+                    e);
+        }
+    }
+
     private Object progress(Exchange exchange) {
         Optional<Intake> intake = server.fileRoom().intakeOf(exchange.pathParameter("table"));
         return Json.object()
@@ -84,7 +99,7 @@ record FollowRoutes(NodeContext context, Server server, SourceDirectory sources)
     }
 
     private Object follow(Exchange exchange) {
-        Fields request = exchange.fields("table", "catalog", "source", "delta", "retain_seconds");
+        Fields request = exchange.fields("table", "catalog", "source", "delta", "zone", "retain_seconds");
         boolean delta = request.value("delta").isPresent();
         if (delta
                 == (request.value("catalog").isPresent()
@@ -97,10 +112,14 @@ record FollowRoutes(NodeContext context, Server server, SourceDirectory sources)
                 : new SourceName(request.text("catalog"), request.text("source"));
         Retention retention = Retention.DEFAULT.withInstantSeconds(
                 request.integer("retain_seconds", 0).orElse(Retention.DEFAULT.instantSeconds()));
+        ZoneId zone = request.optionalText("zone").map(FollowRoutes::zoneOf).orElse(null);
+        if (zone != null && !delta) {
+            throw ErrorCode.INVALID.error("Only a Delta table takes a zone, since Iceberg's partitions need none");
+        }
         String name = request.text("table");
         Caller caller = new HttpCaller(exchange);
         TableState table = server.createOnce(
-                name, caller, () -> new NewFollowers(context, server).create(name, source, retention, caller));
+                name, caller, () -> new NewFollowers(context, server).create(name, source, retention, zone, caller));
         sources.enter(table);
         LOG.info("Table {} with id {} follows {}", table.name(), table.id(), source);
         return Views.of(server).table(table);

@@ -64,7 +64,9 @@ record Views(Server server, boolean hasWorkers) {
         view.put("refuses_missing_columns", InputProperties.isStrict(table));
         if (table.following() instanceof Following following) {
             view.set(
-                    "follows", FollowRoutes.view(following, server.source(table).lag()));
+                    "follows",
+                    FollowRoutes.view(
+                            table.header(), following, server.source(table).lag()));
         }
         if (server.restoredInstant() > 0) {
             view.put("restored_instant", server.restoredInstant());

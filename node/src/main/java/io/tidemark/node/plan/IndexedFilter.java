@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.plan.ColumnFilter;
 import io.tidemark.engine.plan.Filter;
+import io.tidemark.engine.source.SourceHead;
 import io.tidemark.format.key.TextFunction;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
@@ -30,8 +31,14 @@ record IndexedFilter(List<IndexTerms> indexes) {
         return new IndexedFilter(table.indexes().values().stream()
                 .filter(Index::ready)
                 .map(index -> index.spec().terms())
-                .filter(terms -> terms.fields().stream().allMatch(mapped::areReadAlike))
+                .filter(terms ->
+                        terms.fields().stream().allMatch(field -> hasNoDefault(field) && mapped.areReadAlike(field)))
                 .toList());
+    }
+
+    /** An engine reads a snapshot by a schema of its choice, and its request does not say which default that has. */
+    static boolean hasNoDefault(Column column) {
+        return SourceHead.fieldsIn(List.of(column)).allMatch(field -> field.defaultValue() == null);
     }
 
     Filter parse(JsonNode json) {

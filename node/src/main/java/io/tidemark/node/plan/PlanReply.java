@@ -67,6 +67,7 @@ record PlanReply(Exchange exchange, TableState table, long at, Plan plan, Engine
         List<Column> columns = asked.stream()
                 .flatMap(column -> served(new Fields(column, List.of("field", "type"))).stream())
                 .filter(mapped::areReadAlike)
+                .filter(IndexedFilter::hasNoDefault)
                 .distinct()
                 .toList();
         if (columns.size() < asked.size()) {

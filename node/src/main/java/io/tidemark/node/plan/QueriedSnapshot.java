@@ -37,6 +37,9 @@ record QueriedSnapshot(
         if (table.following() != null && request.value("name_mapping").isPresent() && !isBoundAsQueried(table)) {
             throw unknown("is indexed under another name mapping");
         }
+        if (Following.isOutdated(table, at)) {
+            throw unknown("was indexed with other columns");
+        }
         if (table.following() != null && !server.source(table).hasRightDeletes(at)) {
             throw unknown("has yet to be compared with its source");
         }

@@ -68,6 +68,7 @@ paths:
                 catalog: {type: string, description: One that the nodes were started with}
                 source: {type: string, description: namespace.name}
                 delta: {type: string, description: "The URI of a Delta table, in place of catalog and source"}
+                zone: {type: string, description: "Its writers' time zone, if a partition's time names none. A table that follows that URI already can be given it once."}
                 retain_seconds: {type: integer, minimum: 0, default: 3600}
       responses:
         "200": {$ref: "#/components/responses/Table"}
@@ -977,7 +978,7 @@ components:
                   required: [location, reason, rows, advice]
                   properties:
                     location: {type: string}
-                    reason: {type: string, enum: [dead_rows, retained, released, unsettled, index_entries, unreferenced, old_version, unfinished, log, path_values, unlisted_imports]}
+                    reason: {type: string, enum: [dead_rows, retained, released, source, unsettled, index_entries, unreferenced, old_version, unfinished, log, path_values, unlisted_imports]}
                     rows: {type: integer, description: Erased rows that it is known to hold}
                     advice: {type: string}
     Table:
@@ -1106,6 +1107,7 @@ components:
             catalog: {type: string}
             source: {type: string}
             delta: {type: string}
+            zone: {type: string}
             snapshot_id: {type: [integer, "null"], format: int64}
             lag_seconds: {type: [number, "null"]}
             problem: {type: [string, "null"]}

@@ -14,6 +14,7 @@ import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Takes over the source's columns. An index fails if a column of its key is dropped, and is built again if its keys change. */
 public record SchemaFollowed(Schema schema) implements Change {
@@ -50,7 +51,7 @@ public record SchemaFollowed(Schema schema) implements Change {
                 old.included() instanceof Included some ? new Included(some.asked(), now(some.carried())) : null;
         IndexSpec adapted =
                 new IndexSpec(old.id(), old.layout(), old.terms().withFields(this::nowOrAsBefore), included);
-        if (typesOf(adapted).equals(typesOf(old))) {
+        if (typesOf(adapted).equals(typesOf(old)) && defaultsOf(adapted).equals(defaultsOf(old))) {
             draft.updateIndex(index.id(), renamed -> renamed.withSpec(adapted));
         } else {
             rebuild(draft, index);
@@ -89,6 +90,12 @@ public record SchemaFollowed(Schema schema) implements Change {
 
     private List<Column> stillThere(List<Column> old) {
         return old.stream().flatMap(column -> now(column).stream()).toList();
+    }
+
+    private static List<Optional<String>> defaultsOf(IndexSpec index) {
+        return Stream.concat(index.terms().fields().stream(), index.entryColumns().stream())
+                .map(column -> Optional.ofNullable(column.defaultValue()))
+                .toList();
     }
 
     private static List<Type> typesOf(IndexSpec index) {

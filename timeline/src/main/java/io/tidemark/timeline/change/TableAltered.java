@@ -30,6 +30,7 @@ public record TableAltered(@Nullable ColumnAdded columns, Map<String, String> se
                 && removed.isEmpty()
                 && set.size() == 1
                 && (HeaderNote.PASSED_MILLIS.in(set).isPresent()
+                        || HeaderNote.PARTITION_ZONE.in(set).isPresent()
                         || HeaderNote.SOUND_FIRST_DELETES.in(set).isPresent());
     }
 
@@ -37,6 +38,14 @@ public record TableAltered(@Nullable ColumnAdded columns, Map<String, String> se
     public Verdict decide(TableState state) {
         if (HeaderNote.PASSED_MILLIS.in(set).orElse(null) instanceof Long millis) {
             return Verdict.recordIf(!PassedTime.includes(state, millis), state);
+        }
+        if (HeaderNote.PARTITION_ZONE.in(set).orElse(null) instanceof String zone
+                && HeaderNote.PARTITION_ZONE.in(state.header()).orElse(null) instanceof String named) {
+            if (!named.equals(zone)) {
+                throw ErrorCode.INVALID.error("Table '" + state.name() + "' has the zone " + named
+                        + ". To give it another, drop it and follow its source anew.");
+            }
+            return Verdict.recordIf(false, state);
         }
         if (propertiesAfter(state.header()).minusAll(HeaderNote.NAMES).size() > MAX_PROPERTIES) {
             throw ErrorCode.INVALID.error("Cannot keep more than " + MAX_PROPERTIES + " properties on a table");

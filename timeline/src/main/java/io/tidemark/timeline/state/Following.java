@@ -169,6 +169,13 @@ public record Following(
                 && snapshot <= following.doubtedThrough;
     }
 
+    /** Whether its snapshot gives other values now, and is about to expire. */
+    public static boolean isOutdated(TableState state, long instant) {
+        return state.following() instanceof Following following
+                && following.reuses().get(OTHER_VALUES) instanceof Reuse outdated
+                && Objects.requireNonNullElse(state.snapshots().floorKey(instant), 0L) <= outdated.lastSnapshot();
+    }
+
     /** Whether an instant has expired with its snapshot, though the horizon has not passed it. */
     public static boolean hasLost(TableState state, long instant) {
         return state.following() instanceof Following following

@@ -50,6 +50,9 @@ public record HeaderNote<T>(String name, Class<T> type, Function<String, T> pars
     /** No earlier release can have lost the deletes of a followed table's first snapshot. */
     public static final HeaderNote<Boolean> SOUND_FIRST_DELETES = flag("tidemark.sound-first-deletes");
 
+    /** In which a followed Delta table's writers have meant the partitions' times that name none. From level 6 on. */
+    public static final HeaderNote<String> PARTITION_ZONE = text("tidemark.partition-zone");
+
     static final HeaderNote<Boolean> KEEP_FILES = flag("tidemark.keep-files");
     static final HeaderNote<String> DROPPED_BY = text("tidemark.dropped-by");
 
@@ -68,6 +71,7 @@ public record HeaderNote<T>(String name, Class<T> type, Function<String, T> pars
             LAST_DELETION,
             RELEASED_LISTS,
             SOUND_FIRST_DELETES,
+            PARTITION_ZONE,
             KEEP_FILES,
             DROPPED_BY);
     public static final Set<String> NAMES = ALL.stream().map(HeaderNote::name).collect(Collectors.toUnmodifiableSet());

@@ -107,10 +107,13 @@ public final class Projection {
                 used[match] = true;
             }
             String constant = binding.constants().get(column.id());
+            String initial = column.defaultValue();
             if (constant != null) {
                 bound.add(new FieldReader.Constant(valueOf(column, constant)));
             } else if (match >= 0) {
                 bound.add(bind(column, fields.get(match), name, neverNull && column.required()));
+            } else if (initial != null && (mappedNames == null || !mappedNames.containsKey(column.id()))) {
+                bound.add(new FieldReader.Constant(Values.parse(column.type(), initial)));
             } else if (column.required()) {
                 throw new DamagedObjectException(location, "it lacks the required column '" + name + "'");
             } else {
@@ -135,7 +138,7 @@ public final class Projection {
         FieldReader reader = new FieldReader.Constant(null);
         for (int depth = 0; depth < path.size(); depth++) {
             Column.Step step = path.get(depth);
-            Column own = new Column(step.id(), step.name(), type, false);
+            Column own = new Column(step.id(), step.name(), type, false).with(column.olderFiles());
             List<FileField> among = parent == null ? fields : parent.children();
             if (step.element()) {
                 list = parent;
@@ -239,8 +242,8 @@ public final class Projection {
         }
         if (field.shape() == Shape.FLAT) {
             Leaf leaf = field.firstLeaf();
-            Conversion conversion = binding.names() != null && binding.revision() > 0
-                    ? Conversions.widening(leaf, type)
+            Conversion conversion = column.heldDates() || (binding.names() != null && binding.revision() > 0)
+                    ? Conversions.widening(leaf, column)
                     : Conversions.of(binding.revision() == 0 ? leaf.withoutTimeUnit() : leaf, type);
             if (conversion == null) {
                 throw wrongType(column, field, name);

@@ -4,10 +4,12 @@ import io.tidemark.format.parquet.footer.Leaf;
 import io.tidemark.format.parquet.footer.LegacyCalendar;
 import io.tidemark.format.parquet.footer.Meaning.Kind;
 import io.tidemark.format.parquet.page.LittleEndian;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Which stored columns fit which table types. */
@@ -41,9 +43,13 @@ public final class Conversions {
         };
     }
 
-    /** As {@link #of}, for a followed table's file. A Delta table has two more widenings. */
-    public static @Nullable Conversion widening(Leaf leaf, Type type) {
+    /** As {@link #of}, for a followed table's file. Its source has more widenings. */
+    public static @Nullable Conversion widening(Leaf leaf, Column column) {
         Kind kind = leaf.meaning().kind();
+        Type type = column.type();
+        if (kind == Kind.DATE && type == Type.Primitive.LONG && column.heldDates()) {
+            return new Boxed(type, (bytes, start, length) -> nanosOfDay(LittleEndian.getInt(bytes, start)));
+        }
         if (kind == Kind.INT32 && type == Type.Primitive.DOUBLE) {
             return new Boxed(type, (bytes, start, length) -> (double) LittleEndian.getInt(bytes, start));
         }
@@ -53,6 +59,14 @@ public final class Conversions {
                         (bytes, start, length) -> LocalDate.ofEpochDay(LittleEndian.getInt(bytes, start))
                                 .atStartOfDay())
                 : of(leaf, type);
+    }
+
+    private static long nanosOfDay(int day) {
+        long nanos = TimeUnit.DAYS.toNanos(day);
+        if (TimeUnit.NANOSECONDS.toDays(nanos) != day) {
+            throw new IllegalArgumentException(LocalDate.ofEpochDay(day) + " is beyond the range of nanoseconds");
+        }
+        return nanos;
     }
 
     /** Likewise for the text of a partition's value. */
