@@ -130,7 +130,7 @@ public final class Machine {
             Server started = new Server(node, name, Cluster.IMPORTS, new Membership() {
                 @Override
                 public int agreedLevel() {
-                    return FeatureLevel.NEWEST;
+                    return cluster.levelAgreedBy(name);
                 }
             });
             server = started;
