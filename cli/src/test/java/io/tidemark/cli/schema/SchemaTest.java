@@ -32,9 +32,9 @@ import org.junit.jupiter.api.Test;
 class SchemaTest {
     private static final Path RELEASED = Path.of("src/test/resources/schema");
 
-    /** Release 0.5.0 sends these fields and never reads them, so they could be retired. */
-    private static final Pattern NEVER_READ =
-            Pattern.compile("(ClipPieces: ownMagic|FindMatches: enclosed|SourcePart: added) was .* and is retired.*");
+    /** Release 0.5.0 sends these fields and never reads them at level 5, so they could be retired. */
+    private static final Pattern NEVER_READ = Pattern.compile(
+            "(ClipPieces: ownMagic|FindMatches: enclosed|SourcePart: added|Message.Assignments: commitsPerSecond) was .* and is retired.*");
 
     @Test
     void theCodeFitsEveryReleasedSchema() throws Exception {

@@ -7,7 +7,6 @@ import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.text.RowInput;
-import io.tidemark.timeline.change.PropertyChanges;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -44,14 +43,6 @@ public final class DurationUnits {
         this.wideFields = TimesOfDay.possibleFields(schema.columns());
         this.properties = properties;
         this.earlier = earlier;
-    }
-
-    /** Earlier releases have no unit for timestamps. */
-    public static Map<String, String> atLevel(int level, Map<String, String> units) {
-        Map<String, String> known = new TreeMap<>(units);
-        known.values()
-                .removeIf(unit -> level < PropertyChanges.FEATURE_LEVEL && unit.equals(RowInput.EPOCH_NANOSECONDS));
-        return known;
     }
 
     public static boolean areRecorded(Map<String, String> properties, Set<String> fields) {

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * one has said so, another is let in only if its client has waited since, as that of a new try has.
  */
 public final class CommitCopies {
-    public static final int FEATURE_LEVEL = 3;
 
     /** The reply to a copy that was not let in. No commit has this instant. */
     public static final long TURNED_AWAY = 0;

@@ -61,9 +61,7 @@ final class FileParts {
     /** @param upload names the key sets */
     FileParts(Leadership leader, ObjectStore store, TableSpec table, UploadName upload) {
         this.leader = leader;
-        this.node = leader.term()
-                .node()
-                .during(TakeIn.of(store, leader.term().state().header().level()));
+        this.node = leader.term().node().during(TakeIn.of(store));
         this.parquet = node.parquet();
         this.table = table;
         this.upload = upload;

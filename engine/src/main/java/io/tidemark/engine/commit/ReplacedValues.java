@@ -32,8 +32,6 @@ import java.util.stream.Stream;
 
 /** Refuses rows that leave out a field in which a row that they replace has a value. Whole rows cost no read. */
 public record ReplacedValues(TableState table, TableReader reader) {
-    /** From this level on, every sequencer has a {@link WipeGuard}. */
-    public static final int LEVEL_OF_THE_GUARD = 5;
 
     private static final long BYTES_PER_ID = 24;
     private static final int FILES_PER_STEP = 4096;

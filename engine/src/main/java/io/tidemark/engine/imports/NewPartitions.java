@@ -171,7 +171,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         ObjectStore store = commit.imports() || Committed.neverWritten(table)
                 ? context.store()
                 : DoubledStore.ifDistant(context.store(), context.scheduler());
-        return new NewPartitions(context.during(TakeIn.of(store, table.header().level())), server, policy);
+        return new NewPartitions(context.during(TakeIn.of(store)), server, policy);
     }
 
     /** A request to a bucket mostly waits. Hundreds of busy threads would starve the server's pings. */
@@ -262,9 +262,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 table.header().properties(),
                 sources.stream().map(ParquetSource::binding).toList()));
         SnapshotTerms terms = SnapshotTerms.NONE;
-        if (table.header().level() < PropertyChanges.FEATURE_LEVEL) {
-            declare(table, changes);
-        } else if (!changes.isEmpty()) {
+        if (!changes.isEmpty()) {
             terms = terms.with(PropertyChanges.of(table.header(), changes));
         }
         return new Checked(
@@ -291,18 +289,10 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 .toList();
         times(table).checkAdded(table, "the Parquet file", timesOfDay);
         DurationUnits units = unitsOf(table);
-        units.add("the Parquet file", understoodBy(table, unitsByField));
-        if (recordsUnitsAtOnce(table, inParts)) {
+        units.add("the Parquet file", unitsByField);
+        if (!inParts) {
             declare(table, units.added());
         }
-    }
-
-    public static boolean recordsUnitsAtOnce(TableState table, boolean inParts) {
-        return !inParts || table.header().level() < PropertyChanges.FEATURE_LEVEL;
-    }
-
-    private static Map<String, String> understoodBy(TableState table, Map<String, String> units) {
-        return DurationUnits.atLevel(table.header().level(), units);
     }
 
     private DurationUnits unitsOf(TableState table) {
@@ -349,10 +339,8 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
     private Found find(TableState table, InputRules rules, String named, String real) {
         Schema schema = table.schema();
         FileOutline file = context.parquet().outlineOf(real);
-        Binding binding = PathValues.of(real).bind(schema, file);
-        if (table.header().level() >= Binding.LEVEL_OF_BLANKS) {
-            binding = binding.sparingBlanks(file, schema.columns());
-        }
+        Binding binding = PathValues.of(real).bind(schema, file).sparingBlanks(file, schema.columns());
+
         PathValues link = PathValues.of(named);
         Map<Integer, String> meant = link.bind(schema, file).constants();
         for (Column column : schema.columns()) {
@@ -370,7 +358,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         }
         return new Found(
                 new SharedInspection.Offer(real, binding),
-                understoodBy(table, RowInput.unitsIn(file, schema.columns())),
+                RowInput.unitsIn(file, schema.columns()),
                 TimesOfDay.unitsIn(file).keySet());
     }
 

@@ -9,6 +9,4 @@ package io.tidemark.engine.isolation;
  */
 public record Room(double slack, long allowedNanos, boolean measuring) {
     public static final int FEATURE_LEVEL = 4;
-
-    static final Room UNKNOWN = new Room(0, 0, false);
 }

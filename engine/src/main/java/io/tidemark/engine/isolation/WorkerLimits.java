@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 
 /** A worker's limit at each endpoint where some server's commits could wait. */
 public final class WorkerLimits {
@@ -15,7 +14,7 @@ public final class WorkerLimits {
     /** One nearly fills a disk, and a commit's sync waits for all of them (journal/decisions/yielding-to-ingest.md). */
     private static final int WRITES_AT_A_DISK = 2;
 
-    private record News(Function<String, Optional<Room>> roomAt, long untilNanos) {}
+    private record News(Map<String, Room> rooms, long untilNanos) {}
 
     private final Scheduler scheduler;
     private final ObjectStore store;
@@ -34,16 +33,6 @@ public final class WorkerLimits {
         return endpoint.equals(ObjectStore.FOLDERS) && store.distance().near();
     }
 
-    /** Replaces that server's last word. */
-    public void heed(String server, Map<String, Room> rooms) {
-        heed(server, endpoint -> Optional.ofNullable(rooms.get(endpoint)));
-    }
-
-    /** For a server that has commits, but below {@link Room#FEATURE_LEVEL} cannot say where. */
-    public void heedEverywhere(String server) {
-        heed(server, _ -> Optional.of(Room.UNKNOWN));
-    }
-
     /** The least of the limits, or zero while none applies. */
     public synchronized int least() {
         forgetSilentServers();
@@ -59,8 +48,9 @@ public final class WorkerLimits {
         return Optional.of(limits.computeIfAbsent(endpoint, this::newLimit)).filter(EndpointLimit::applies);
     }
 
-    private synchronized void heed(String server, Function<String, Optional<Room>> roomAt) {
-        News news = new News(roomAt, scheduler.nanoTime() + NEWS_LIFE_NANOS);
+    /** Replaces that server's last word. */
+    public synchronized void heed(String server, Map<String, Room> rooms) {
+        News news = new News(rooms, scheduler.nanoTime() + NEWS_LIFE_NANOS);
         byServer.put(server, news);
         limits.forEach((endpoint, limit) -> tell(limit, endpoint, server, news));
     }
@@ -73,7 +63,8 @@ public final class WorkerLimits {
     }
 
     private static void tell(EndpointLimit limit, String endpoint, String server, News news) {
-        news.roomAt.apply(endpoint).ifPresentOrElse(room -> limit.heed(server, room), () -> limit.forget(server));
+        Optional.ofNullable(news.rooms.get(endpoint))
+                .ifPresentOrElse(room -> limit.heed(server, room), () -> limit.forget(server));
     }
 
     private void forgetSilentServers() {

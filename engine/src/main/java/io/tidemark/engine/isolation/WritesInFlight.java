@@ -16,8 +16,6 @@ public final class WritesInFlight {
     /** A writer may die, or hold its commit back for minutes. */
     private static final Duration LONGEST_WAIT = Duration.ofMillis(100);
 
-    private static final long FLOW_NANOS = Duration.ofSeconds(2).toNanos();
-    private static final double RATE_MEMORY_SECONDS = 10;
     private static final double MOST_SHARE_OF_TIME = 0.9;
     /** Such writes mostly wait for a distant store, so they gain little from free cores. */
     private static final double MOST_SHARE_FOR_OVERDUE_WRITES = 0.5;
@@ -28,16 +26,11 @@ public final class WritesInFlight {
     private final Signal changes = new Signal();
     private final Deque<Long> deadlines = new ArrayDeque<>();
     private final BusyShare inFlight;
-    private long lastCommitNanos;
-    private long commitBeforeNanos;
-    private double recentCommits;
     private double shareOverdue = 1;
 
     public WritesInFlight(Scheduler scheduler) {
         this.scheduler = scheduler;
         inFlight = new BusyShare(scheduler.nanoTime());
-        lastCommitNanos = scheduler.nanoTime() - FLOW_NANOS;
-        commitBeforeNanos = lastCommitNanos;
     }
 
     public void partBegins() {
@@ -73,20 +66,9 @@ public final class WritesInFlight {
     public void commitEnds(Duration took) {
         scheduler.noteCommit();
         synchronized (this) {
-            commitBeforeNanos = lastCommitNanos;
-            lastCommitNanos = scheduler.nanoTime();
-            double seconds = (lastCommitNanos - commitBeforeNanos) / 1e9;
-            recentCommits = 1 + recentCommits * Math.exp(-seconds / RATE_MEMORY_SECONDS);
             shareOverdue += ((isOverdue(took) ? 1 : 0) - shareOverdue) / COMMITS_REMEMBERED;
         }
         end(took);
-    }
-
-    /** Rounded up, and zero unless commits flow. A lone commit, such as an import, is no flow. */
-    public synchronized int commitsPerSecond() {
-        return scheduler.nanoTime() - commitBeforeNanos < FLOW_NANOS
-                ? (int) Math.ceil(recentCommits / RATE_MEMORY_SECONDS)
-                : 0;
     }
 
     /** How much longer to stand still, unless the writes end sooner. Zero too if they leave no gaps worth waiting for. */

@@ -15,12 +15,10 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 
 /**
  * One server's term as a table's sequencer: what its jobs work with.
  *
- * @param agreedLevel what every node can read. It is below the table's level if an older worker has joined since that rose.
  * @param readBack throws if a change that is about to be recorded names an object that cannot be read
  */
 public record Term(
@@ -32,28 +30,12 @@ public record Term(
         LostFiles lostFiles,
         Backfills backfills,
         ReadFaults readFaults,
-        IntSupplier agreedLevel,
         Consumer<Change> readBack) {
     /** At the usual commit rate, long enough for a background record to ride along with a commit. */
     public static final Duration PATIENCE = Duration.ofMillis(400);
 
-    public Term(
-            NodeContext node,
-            Sequencer sequencer,
-            TaskBoard board,
-            Lifetime lifetime,
-            IntSupplier agreedLevel,
-            Consumer<Change> readBack) {
-        this(
-                node,
-                sequencer,
-                board,
-                lifetime,
-                new LostFiles(),
-                new Backfills(),
-                new ReadFaults(node),
-                agreedLevel,
-                readBack);
+    public Term(NodeContext node, Sequencer sequencer, TaskBoard board, Lifetime lifetime, Consumer<Change> readBack) {
+        this(node, sequencer, board, lifetime, new LostFiles(), new Backfills(), new ReadFaults(node), readBack);
     }
 
     public TableState state() {

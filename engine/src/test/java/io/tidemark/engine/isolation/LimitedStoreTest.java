@@ -48,7 +48,7 @@ class LimitedStoreTest {
 
     @BeforeEach
     void letCommitsFlow() {
-        limits.heed("server", Map.of("a", Room.UNKNOWN, "b", Room.UNKNOWN));
+        limits.heed("server", Map.of("a", new Room(0, 0, false), "b", new Room(0, 0, false)));
     }
 
     @AfterEach

@@ -8,6 +8,7 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -100,7 +101,7 @@ class YieldingSchedulerTest {
             }
         };
         WorkerLimits limits = new WorkerLimits(clock, folder, 1);
-        limits.heedEverywhere("a");
+        limits.heed("a", Map.of(ObjectStore.FOLDERS, new Room(0, 0, false)));
         new LimitedStore(folder, standstill, limits, Lane.BUILD, () -> false).stat("x");
         assertThat(clock.seconds()).isEqualTo(0.1);
 

@@ -33,7 +33,6 @@ public record Binding(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unchecked,
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> blank) {
-    public static final int LEVEL_OF_BLANKS = 5;
 
     /** Before this one, a time of day was a number in its file's unit, and fewer quirks were known. */
     public static final int REVISION = 1;

@@ -67,10 +67,6 @@ public final class TakeIn extends ForwardingStore {
         return new TakeIn(store, true, BlockSums.SMALL_FILE_BYTES);
     }
 
-    public static TakeIn of(ObjectStore store, int unusedLevel) {
-        return of(store);
-    }
-
     /** A worker's part of a take-in, whose allowance is the server's to spend. */
     public static TakeIn partOf(ObjectStore store, boolean defersChecks) {
         return new TakeIn(store, defersChecks, 0);

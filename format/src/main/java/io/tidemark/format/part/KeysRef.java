@@ -13,8 +13,6 @@ public record KeysRef(
         int count,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean digested) {
 
-    public static final int LEVEL_OF_DIGESTED_UPLOADS = 5;
-
     public KeysRef(Slice slice, int count) {
         this(slice, count, false);
     }

@@ -55,10 +55,14 @@ public record TablePaths(String tableId) implements Origin {
 
     /**
      * The location that Iceberg clients are told. Some delete whatever lies there and is in no manifest, so the committed copies
-     * stay outside it. A server below level 5 takes manifests only from the top.
+     * stay outside it.
      */
-    public String ofClients(int featureLevel) {
-        return featureLevel < 5 ? incoming() : incoming() + "client/";
+    public String ofClients() {
+        return incoming() + "client/";
+    }
+
+    public String ofClients(int unusedLevel) {
+        return ofClients();
     }
 
     /** Lists of the files outside the store that the table no longer needs. */

@@ -242,8 +242,7 @@ final class Append {
     }
 
     Prepared prepare(NodeContext node, TableHeader header, TableSpec table, ClientFiles files, Sender sender) {
-        NodeContext context =
-                node.during(TakeIn.of(DoubledStore.ifDistant(node.store(), node.scheduler()), header.level()));
+        NodeContext context = node.during(TakeIn.of(DoubledStore.ifDistant(node.store(), node.scheduler())));
         OwnCopies copies = new OwnCopies(context, header, sender.deletesAfter503());
         if (!files.deletes().isEmpty() && !table.schema().keyed()) {
             throw Updates.refuse("delete from a table that has no key", ONLY_APPENDS);

@@ -2,7 +2,6 @@ package io.tidemark.iceberg.write;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.TablePaths;
@@ -50,7 +49,7 @@ record ClientFiles(
         StoreFileIO metadataIo = new StoreFileIO(
                 store,
                 path -> IcebergPaths.keyOf(store, paths.incoming() + "metadata/", path)
-                        .or(() -> IcebergPaths.keyOf(store, paths.ofClients(FeatureLevel.NEWEST) + "metadata/", path))
+                        .or(() -> IcebergPaths.keyOf(store, paths.ofClients() + "metadata/", path))
                         .orElseThrow(() -> Updates.refuse("read " + path, "it is not in the table's metadata folder")));
         StoreFileIO dataIo = new StoreFileIO(
                 store,

@@ -2,7 +2,6 @@ package io.tidemark.iceberg.write;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
@@ -149,8 +148,7 @@ public final class TableCommitter {
                     }
                     server.fileRoom().require(files.data());
                     TableSpec empty = new TableSpec(id, 0, header.schema(), List.of());
-                    Append.Prepared prepared =
-                            append.prepare(context, header.atLevel(server.levelOfNewTables()), empty, files, sender);
+                    Append.Prepared prepared = append.prepare(context, header, empty, files, sender);
                     server.createTable(vacancy, header, List.of(prepared.upsert(header, append.termsInNewTable())));
                     discard(files);
                 });
@@ -278,8 +276,8 @@ public final class TableCommitter {
             throw Updates.refuse("change the table's UUID", "it is the table's id");
         }
         if (updates.location != null
-                && Stream.of(FeatureLevel.FIRST, FeatureLevel.NEWEST)
-                        .map(level -> IcebergPaths.of(context.store(), new TablePaths(header.id()).ofClients(level)))
+                && Stream.of(new TablePaths(header.id()).incoming(), new TablePaths(header.id()).ofClients())
+                        .map(folder -> IcebergPaths.of(context.store(), folder))
                         .noneMatch(updates.location::equals)) {
             throw locationRefused();
         }

@@ -7,8 +7,6 @@ import java.util.Objects;
 /** Ends a deletion with no effect. The ledger forgets in time when it failed, but keeps for good that it did. */
 public record DeletionFailed(long pin) implements Change {
 
-    public static final int FEATURE_LEVEL = 5;
-
     @Override
     public Verdict decide(TableState state) {
         Checks.pin(state, pin);

@@ -9,10 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Files that others wrote get their block sums, and some their first digest, by file id. No answer changes. */
 public record FilesSummed(long pin, Map<Long, Sums> files) implements Change {
-    public static final int FEATURE_LEVEL = 3;
-
-    /** From this level on a file needs no digest before its sums. */
-    public static final int LEVEL_OF_ONE_PASS = 4;
 
     /**
      * @param digest that of the bytes which were summed, or null if their pages have checksums and were not read

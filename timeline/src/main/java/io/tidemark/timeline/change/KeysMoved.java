@@ -7,7 +7,6 @@ import java.util.List;
 
 /** Gives commits of the tail copies of their keys. The originals share their objects with index entries, which may then go. */
 public record KeysMoved(long pin, List<TailCommit> commits) implements Change {
-    public static final int FEATURE_LEVEL = 3;
 
     @Override
     public Verdict decide(TableState state) {

@@ -6,7 +6,6 @@ import java.util.Arrays;
 
 /** A damaged piece has been sorted again. It has the same files, so the segment's cuts and merged ranges still hold. */
 public record PieceReplaced(long index, long segment, Segment.Piece piece) implements Change {
-    public static final int FEATURE_LEVEL = 2;
 
     @Override
     public Verdict decide(TableState state) {

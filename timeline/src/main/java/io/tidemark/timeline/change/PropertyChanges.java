@@ -11,7 +11,6 @@ import java.util.TreeMap;
  * @param before the values that those were worked out from
  */
 public record PropertyChanges(Map<String, String> before, Map<String, String> set) {
-    public static final int FEATURE_LEVEL = 5;
 
     public static PropertyChanges of(TableHeader table, Map<String, String> set) {
         Map<String, String> before = new TreeMap<>(table.properties());

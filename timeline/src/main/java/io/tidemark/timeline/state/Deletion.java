@@ -25,9 +25,6 @@ public record Deletion(
         List<Found> found,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String author) {
 
-    public static final int FEATURE_LEVEL = 4;
-    public static final int LEVEL_OF_AUTHORS = 5;
-
     private static final String NAME_PREFIX = "\0deletion ";
 
     /**

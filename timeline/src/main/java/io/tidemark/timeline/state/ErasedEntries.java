@@ -7,6 +7,4 @@ package io.tidemark.timeline.state;
  * @param rows how many they are
  * @param timeMillis when the file was last looked at for such rows
  */
-public record ErasedEntries(long through, int rows, long timeMillis) {
-    public static final int FEATURE_LEVEL = 4;
-}
+public record ErasedEntries(long through, int rows, long timeMillis) {}

@@ -3,5 +3,4 @@ package io.tidemark.timeline.state;
 /** A request's id, an upload or a rejection, with its instant. */
 public record Receipt(ReceiptKey key, long instant) {
     /** From this one on they may be on the store. */
-    public static final int FEATURE_LEVEL = 4;
 }

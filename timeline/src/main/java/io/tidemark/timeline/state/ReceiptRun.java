@@ -5,6 +5,4 @@ package io.tidemark.timeline.state;
  *
  * @param before all of them were committed or voided before this instant. Where that is above the ledger's {@code voidBefore}, the commit just before it brought them all.
  */
-public record ReceiptRun(String location, long count, long before) {
-    public static final int FEATURE_LEVEL = 3;
-}
+public record ReceiptRun(String location, long count, long before) {}

@@ -125,7 +125,7 @@ public final class TaskBoard implements StoreQueues.Workers {
         synchronized (this) {
             seat = seats.computeIfAbsent(poll.worker(), _ -> newSeat(poll));
             if (poll.sequence() <= seat.sequence) {
-                return new Message.Assignments(List.of(), 0, false, 0, null);
+                return new Message.Assignments(List.of(), false, 0, null);
             }
             seat.sequence = poll.sequence();
             shares.slots += poll.slots() - seat.slots;
@@ -163,7 +163,6 @@ public final class TaskBoard implements StoreQueues.Workers {
                                 lease.getValue().group.lane,
                                 Smile.write(lease.getValue().task())))
                         .toList(),
-                writes.commitsPerSecond(),
                 behind,
                 standstillNanos,
                 null);

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.rpc;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.engine.Transport;
@@ -112,19 +113,19 @@ public sealed interface Message {
     record Stopping(String worker) implements Message {}
 
     /**
-     * @param commitsPerSecond the ingest that requests should leave room for, if there are no rooms
      * @param upkeepIsBehind its requests then get more places, as no limit may let a tail grow for good
      * @param standstillNanos how long to wait for writes in flight, unless a later reply says otherwise
      * @param rooms at the endpoints that need a limit
      */
+    @JsonIgnoreProperties("commitsPerSecond")
     record Assignments(
             List<Assignment> tasks,
-            int commitsPerSecond,
+
             boolean upkeepIsBehind,
             long standstillNanos,
             @Nullable Map<String, Room> rooms) {
         public Assignments with(Map<String, Room> known) {
-            return new Assignments(tasks, commitsPerSecond, upkeepIsBehind, standstillNanos, known);
+            return new Assignments(tasks, upkeepIsBehind, standstillNanos, known);
         }
     }
 

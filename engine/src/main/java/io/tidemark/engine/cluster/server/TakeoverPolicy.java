@@ -367,7 +367,6 @@ final class TakeoverPolicy {
                         sequencer,
                         host.board(),
                         new Lifetime(scheduler, sequencer.ended()),
-                        host.placement().membership()::agreedLevel,
                         newDeletes::readBack),
                 newDeletes,
                 timeline,

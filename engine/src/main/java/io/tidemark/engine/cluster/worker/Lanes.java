@@ -66,8 +66,6 @@ final class Lanes {
         }
         if (reply.rooms() != null) {
             limits.heed(server, reply.rooms());
-        } else if (reply.commitsPerSecond() > 0) {
-            limits.heedEverywhere(server);
         }
         if (reply.upkeepIsBehind()) {
             behindUntilNanos = standstill.nanoTime() + BEHIND_MEMORY_NANOS;

@@ -193,36 +193,12 @@ class TaskBoardTest {
     }
 
     @Test
-    void workersLearnWhetherCommitsFlowAndWhetherATableIsBehind() {
+    void workersLearnWhetherATableIsBehind() {
         Supplier<Message.Assignments> reply =
                 () -> board.poll(new Message.Poll("worker", sequence++, 10, Set.of(), null));
-        Supplier<Boolean> flow = () -> reply.get().commitsPerSecond() > 0;
-        writes.commitEnds(Duration.ZERO);
-        assertThat(flow.get()).isFalse();
-        writes.commitEnds(Duration.ZERO);
-        assertThat(flow.get()).isTrue();
-        pass(Duration.ofSeconds(2));
-        assertThat(flow.get()).isFalse();
-
         assertThat(reply.get().upkeepIsBehind()).isFalse();
         board.noteBehind("t");
-        writes.commitEnds(Duration.ZERO);
-        writes.commitEnds(Duration.ZERO);
-        assertThat(reply.get())
-                .matches(Message.Assignments::upkeepIsBehind)
-                .matches(news -> news.commitsPerSecond() > 0);
-    }
-
-    @Test
-    void workersHearTheRateOfCommits() {
-        for (int commit = 0; commit < 4000; commit++) {
-            pass(Duration.ofMillis(15));
-            writes.commitEnds(Duration.ZERO);
-        }
-
-        assertThat(board.poll(new Message.Poll("worker", sequence++, 10, Set.of(), null))
-                        .commitsPerSecond())
-                .isEqualTo(67);
+        assertThat(reply.get().upkeepIsBehind()).isTrue();
     }
 
     @Test

@@ -24,8 +24,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class LanesTest {
     private static final Message.Assignments STOP =
-            new Message.Assignments(List.of(), 7, false, Duration.ofMinutes(5).toNanos(), null);
-    private static final Message.Assignments GO = new Message.Assignments(List.of(), 7, false, 0, null);
+            new Message.Assignments(List.of(), false, Duration.ofMinutes(5).toNanos(), null);
+    private static final Message.Assignments GO = new Message.Assignments(List.of(), false, 0, null);
 
     private final ThreadLocal<Boolean> lowered = ThreadLocal.withInitial(() -> false);
     private final SystemScheduler scheduler = new SystemScheduler(() -> lowered.set(true));
@@ -77,7 +77,7 @@ class LanesTest {
     }
 
     private boolean forksAtLowPriority(Lane lane, boolean behind) {
-        lanes.heed("server", true, new Message.Assignments(List.of(), 7, behind, 0, null));
+        lanes.heed("server", true, new Message.Assignments(List.of(), behind, 0, null));
         CompletableFuture<Boolean> seen = new CompletableFuture<>();
         lanes.start(lane, () -> lanes.contextOf(lane).scheduler().start(() -> seen.complete(lowered.get())))
                 .join();
