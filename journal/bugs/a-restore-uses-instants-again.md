@@ -5,7 +5,7 @@
 ## The wrong guess
 
 We held that no node can tell a restore from a restart, since the bytes are the same, and that every restart would therefore have to skip ahead. That was built: after a plain restart the commit after instant 3 got
-1,799,384,515,031,001, and a read at 4 failed. It broke programs that count through instants after every failover, and was dropped.
+1,799,384,515,031,001, and a read at 4 failed. It broke programs that count through instants after every failover, and was dropped. [It came back later](../decisions/every-cold-start-skips-instants.md), for starts with no running peer.
 
 The bytes are the same, but what the store says of them is not. A restore puts objects there anew.
 

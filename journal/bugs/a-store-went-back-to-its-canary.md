@@ -16,7 +16,7 @@ The old records' versions go too, or every listing would step over them. So the 
 1. A disk goes back to a snapshot, and every server's `--dir` is lost or goes back with it. Compare a cluster that was killed at the moment of the snapshot. Every byte, inode and time is the same. A read at a time after the last event must be answered in the second case, and must expire in the first.
 2. The servers are killed within seconds of the snapshot, and keep their `--dir`. Compare the loss of the newest slots with their witness entries, which can still be put back and must be `damaged`. Only objects that may never have been written tell them apart.
 
-Both take `tidemark restored`. For the first, skipping instants at every start of a stopped cluster would keep instants from being used twice, though not times. We have not tried that.
+Both take `tidemark restored`. For the first, skipping instants at every start of a stopped cluster would keep instants from being used twice, though not times. [That is now done](../decisions/every-cold-start-skips-instants.md), and ends the first case.
 
 **Cost.** About 18 requests to the main store every 5 s while tables change, and 7 for each further server. No commit or read waits for them. A stop waits up to 2 s for a store that hangs.
 

@@ -4,6 +4,8 @@ Hard links stand for the snapshot, since both keep each file's inode and birth t
 --control runs `tidemark restored`.
 """
 
+# Fixed.
+
 import os
 import shutil
 import subprocess

@@ -3,6 +3,8 @@
 With --control the bucket has no period of retention, so nodes may erase old versions.
 """
 
+# Fixed.
+
 from rig import CONTROL, attempt, run
 from rig.s3 import Minio
 

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store goes back to a state that it had before, by a restore or by a loss. */
@@ -52,7 +53,26 @@ class SetbackTest {
             site.write("t", 2);
             lost = latest(site);
         }
-        assertThat(lost).as("an instant after a restart").isLessThan(100);
+    }
+
+    @Test
+    void aRestartLosesNoInstantAndNoTimeButThatOfTheOutage() throws IOException {
+        String idle;
+        try (Site site = start()) {
+            idle = "scan t --at " + Instant.now();
+            site.shell.ok("table list");
+        }
+        String stopped = "scan t --at " + Instant.now().plusMillis(1);
+        try (Site site = start()) {
+            site.write("t", 3);
+
+            assertThat(site.ids("scan t --at " + kept)).containsExactly(1L);
+            assertThat(site.ids("scan t --at " + lost)).containsExactlyInAnyOrder(1L, 2L);
+            assertThat(site.ids(idle)).containsExactlyInAnyOrder(1L, 2L);
+            site.shell.fails(5, stopped, "had stopped");
+            assertThat(site.shell.ok("timeline t").out()).doesNotContain("restore");
+            assertThat(site.client.get("/v1/tables/t").has("restored_instant")).isFalse();
+        }
     }
 
     @Test
@@ -74,7 +94,6 @@ class SetbackTest {
         try (Site site = start()) {
             site.write("t", 4);
 
-            assertThat(latest(site)).isLessThan(second + 100);
             assertThat(site.ids("scan t --at " + second)).containsExactly(3L);
             site.shell.fails(5, "scan t --at " + lost, "was restored");
             site.shell.ok("clean t --retain 0s");
@@ -88,7 +107,6 @@ class SetbackTest {
         long held = upgradeAndGoBack();
         if (diskIsLost) {
             deleteObjects(folder.resolve("node"));
-            new Shell(folder, Map.of()).ok("restored " + store);
         }
         try (Site site = start()) {
             site.write("t", 3);
@@ -154,15 +172,17 @@ class SetbackTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSnapshotOfTheDiskIsNoticedByAServersMemoryOrByItsPlace(boolean elsewhere) throws IOException {
+    @CsvSource({"false, false", "true, true", "true, false"})
+    void aSnapshotOfTheDiskUsesNoInstantAgain(boolean forgotten, boolean elsewhere) throws IOException {
         Path snapshot = snapshot();
         try (Site site = start()) {
             site.write("t", 3);
             lost = latest(site);
         }
-        if (elsewhere) {
+        if (forgotten) {
             deleteObjects(folder.resolve("node"));
+        }
+        if (elsewhere) {
             store = snapshot;
         } else {
             Files.move(store, folder.resolve("discarded"));
@@ -263,7 +283,6 @@ class SetbackTest {
             site.write("t", 2);
             held = latest(site);
         }
-        assertThat(held).as("an instant after an upgrade").isLessThan(100);
         sync(folder.resolve("older-backup"), store, "");
         return held;
     }
@@ -302,6 +321,10 @@ class SetbackTest {
             }
             cutBackLog();
             try (Node _ = bareNode(url.getAuthority())) {
+                try (TidemarkClient other = TidemarkClient.builder(List.of(url)).build()) {
+                    // It wakes the table, which skips past the instant that the first client holds.
+                    other.get("/v1/tables/t/rows?at_time=" + Instant.now());
+                }
                 assertThatThrownBy(table::scan).hasMessageContaining("lost commits");
                 assertThatThrownBy(() -> client.table("t").commit("next", List.of()))
                         .hasMessageContaining("lost commits");

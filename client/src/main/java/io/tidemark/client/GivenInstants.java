@@ -8,9 +8,12 @@ import java.util.function.Supplier;
 
 /**
  * The highest instant that this client was given for one table. It shows a loss of commits that has left no trace in the stores or
- * the servers. It costs a request only once a reply has gone backwards.
+ * the servers. It costs a request only once a reply has gone backwards, or has leapt ahead as after a restart.
  */
 final class GivenInstants {
+    /** A restart skips to the clock's microseconds. */
+    private static final long LEAST_SKIP = 100_000;
+
     /** @param missed an instant that the table was found to lack, or 0 */
     private record Memory(String tableId, AtomicLong highest, AtomicLong missed) {
         Memory(String tableId) {
@@ -26,12 +29,14 @@ final class GivenInstants {
         /** Takes the instant of a reply that should have all earlier ones. Returns false if the table has lost some. */
         boolean accepts(long instant) {
             memory.highest().accumulateAndGet(instant, Math::max);
-            if (instant >= given || memory.tableId().isEmpty()) {
+            if ((instant >= given && instant - given < LEAST_SKIP)
+                    || given == 0
+                    || memory.tableId().isEmpty()) {
                 return true;
             }
             try {
                 JsonNode table = describe.get();
-                if (stillBinds(memory, given, table) && table.path("instant").asLong() < given) {
+                if (stillBinds(memory, given, table) && lacks(table, given)) {
                     memory.missed().set(given);
                 }
             } catch (TidemarkException unanswered) {
@@ -68,6 +73,15 @@ final class GivenInstants {
             throw lossOf(memory);
         }
         return new Request();
+    }
+
+    private static boolean lacks(JsonNode table, long instant) {
+        boolean lacks = table.path("instant").asLong() < instant;
+        for (JsonNode skip : table.path("skipped")) {
+            lacks |= skip.path("after").asLong() < instant
+                    && instant < skip.path("before").asLong();
+        }
+        return lacks;
     }
 
     private synchronized boolean stillBinds(Memory memory, long instant, JsonNode table) {

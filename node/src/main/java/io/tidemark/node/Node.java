@@ -51,6 +51,7 @@ import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Recollection;
 import io.tidemark.store.Reserve;
+import io.tidemark.store.Restarts;
 import io.tidemark.store.StoreProbe;
 import io.tidemark.store.cache.DiskCache;
 import io.tidemark.store.cache.LastReads;
@@ -257,13 +258,14 @@ public final class Node implements AutoCloseable {
             storeWait.until(heartbeats::join);
             Path notesDir = options.notesDir();
             Eras eras = new Eras(cluster, scheduler, heartbeats::findsAServingPeer);
-            Supplier<Era> joining = () -> notesDir instanceof Path dir
-                    ? eras.join(dir, () -> FolderSlotNotes.knowATableOf(cluster, dir))
-                    : eras.join();
+            Supplier<Era> joining = () -> notesDir instanceof Path dir ? eras.join(dir) : eras.join();
             Era era = storeWait.retrying(joining, joining);
 
+            Supplier<Restarts> listing = () -> Restarts.of(cluster, era);
+            Restarts restarts = storeWait.retrying(listing, listing);
             SlotNotes notes = notesDir == null ? SlotNotes.NONE : new FolderSlotNotes(notesDir, era, scheduler);
-            Server server = new Server(context, url, imports, roster, new LogMemory(era.firstInstant(), notes));
+            Server server =
+                    new Server(context, url, imports, roster, new LogMemory(era.firstInstant(), restarts, notes));
             stops.push(() -> scheduler.awaitDone(scheduler.start(eras::leave), LONGEST_LEAVING));
             if (options.role.works() && notesDir != null) {
                 OwnDeaths deaths = new OwnDeaths(new FolderStore(notesDir.resolve("tasks")), url, scheduler).recall();

@@ -1,8 +1,8 @@
 package io.tidemark.store;
 
 /**
- * A stretch of a store's life in which it never went back to an earlier state. A restore begins the next.
+ * A stretch of a store's life in which it was never seen to go back to an earlier state. A restore begins the next.
  *
- * @param firstInstant higher than every instant that an earlier era gave out, or 0 in the first
+ * @param firstInstant higher than every instant from before the last restore or {@linkplain Restarts restart}, or 0 before either
  */
 public record Era(String id, long firstInstant) {}

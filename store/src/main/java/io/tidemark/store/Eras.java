@@ -5,10 +5,13 @@ import io.tidemark.core.Envelope;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.Restarts.Restart;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -26,27 +29,28 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells a restore from a restart. The bytes are the same, but a restore has put each object there anew, and the store says so.
+ * Keeps a store that went back from using instants again. No node can always see that, so every start with no running peer
+ * skips instants to the clock. A restore that does show also begins an era, which voids the servers' notes of slots.
  *
  * <pre>
  * layout/eras/N             = envelope("TMER", 1, json({"era": {"id", "firstInstant"}, "canary": name, "arrival": text}))
- * layout/canaries/N-RANDOM-SIGN... = envelope("TMCA", 1, nothing)
- * layout/addresses/ERA/    see {@link KnownAddresses}
- * DIR/known-canary          = utf8(hex(the store's claim) "\n" canary "\n" firstInstant)     on a server's own disk
+ * layout/canaries/N-RANDOM-SIGN... = envelope("TMCA", 1, millis:i64le atAStart:u8)
+ * DIR/known-canary          = utf8(hex(the store's claim) "\n" canary "\n" firstInstant "\n" era)     on a server's own disk
  * </pre>
  *
  * A server replaces both as it starts and stops, and while tables change. So even a restore that copies only what differs must put
- * the backup's canary back. A versioned bucket keeps no old canary, so it cannot go back to one.
+ * the backup's canary back. That gives it a new arrival.
  * A replica or a snapshot keeps the canary's arrival. It shows by the signs of its place, or to a server that knows a later canary.
  */
 public final class Eras {
     private static final Logger LOG = LoggerFactory.getLogger(Eras.class);
     private static final String RECORDS = LayoutDescriptor.FOLDER + "eras/";
-    private static final String ADDRESSES = LayoutDescriptor.FOLDER + "addresses/";
     private static final String NOTE = "known-canary";
     private static final String CANARIES = LayoutDescriptor.FOLDER + "canaries/";
 
-    private static final Pattern NOTED = Pattern.compile("(" + CANARIES + "([0-9]{10})-.*)\n([0-9]{1,18})");
+    private static final Pattern NOTED = Pattern.compile("(" + CANARIES + "([0-9]{10})-.*)\n([0-9]{1,18})(?:\n(.*))?");
+    private static final Envelope CANARY = new Envelope("TMCA", 1);
+    private static final int CANARY_BYTES = Long.BYTES + 1;
 
     /** The year 2200. Instants must have at most 16 digits, and be exact as doubles. */
     private static final long LATEST_MILLIS = 7_258_118_400_000L;
@@ -63,6 +67,9 @@ public final class Eras {
 
     record Entry(Era era, String canary, String arrival) {}
 
+    /** When a canary was written, and whether by a server that had yet to serve. */
+    private record Stamp(long millis, boolean atAStart) {}
+
     private record Latest(List<ObjectInfo> listed, Optional<Entry> entry) {}
 
     private final ObjectStore store;
@@ -72,6 +79,9 @@ public final class Eras {
     private volatile Consumer<String> keepNote = note -> {};
     /** The newest canary that this server has seen, as in its note. */
     private volatile String known = "";
+
+    /** What this server goes by, which a full store may not have taken. */
+    private volatile Era own = new Era("", 0);
 
     private volatile boolean oldVersionsPileUp;
     private long progressAtLastLook;
@@ -91,24 +101,17 @@ public final class Eras {
 
     /** For a server that starts. It begins an era if the store was restored or copied since the last one started. */
     public Era join() {
-        Era era = settle(Evidence.NONE, () -> false);
-        return joined(era);
+        return joined(settle(Evidence.NONE));
     }
 
-    /**
-     * As {@link #join()}. A backup of release 0.4.0 has no era, so only a server that remembers one can tell its restore from
-     * an upgrade.
-     *
-     * @param dir the server's own folder, which may be empty or broken
-     */
-    public Era join(Path dir, BooleanSupplier remembersAnEra) {
+    /** @param dir the server's own folder, which may be empty or broken */
+    public Era join(Path dir) {
         ObjectStore disk = new FolderStore(dir);
         String cluster = headOfNotes();
         boolean wentBack = noteOn(disk, cluster)
                 .filter(note -> hasGoneBackFrom(note, latest()))
                 .isPresent();
-        Era era =
-                settle(wentBack ? Evidence.REMEMBERED : Evidence.NONE, () -> wentBack || remembersAnEra.getAsBoolean());
+        Era era = settle(wentBack ? Evidence.REMEMBERED : Evidence.NONE);
         keepNote = note -> disk.put(NOTE, (cluster + note).getBytes(StandardCharsets.UTF_8));
         return joined(era);
     }
@@ -150,20 +153,17 @@ public final class Eras {
         Optional<Entry> last = now.entry().filter(entry -> !hasGoneBackFrom(known, now) && isUntouched(entry));
         boolean renews = last.filter(due).isPresent();
         if (renews) {
-            append(now.listed(), last.get().era());
+            Era recorded = last.get().era();
+            boolean lacksOwnSkip = recorded.id().equals(own.id()) && recorded.firstInstant() < own.firstInstant();
+            append(now.listed(), lacksOwnSkip ? own : recorded, false);
         }
         last.ifPresent(entry -> tryToRemember());
         return renews;
     }
 
     private Era joined(Era era) {
+        own = era;
         tryToRemember();
-        try {
-            addressesIn(era).ifPresent(KnownAddresses::add);
-        } catch (TidemarkException e) {
-            // A full store must still start.
-            LOG.debug("Cannot note the store's address: {}", e.getMessage());
-        }
         return era;
     }
 
@@ -179,7 +179,8 @@ public final class Eras {
     }
 
     private static String noteOf(Entry entry) {
-        return entry.canary() + "\n" + entry.era().firstInstant();
+        return entry.canary() + "\n" + entry.era().firstInstant() + "\n"
+                + entry.era().id();
     }
 
     private static Optional<String> noteOn(ObjectStore disk, String cluster) {
@@ -199,36 +200,32 @@ public final class Eras {
                 && records.numberOf(now.listed()) <= Long.parseLong(noted.group(2))
                 && now.entry()
                         .filter(entry -> entry.canary().equals(noted.group(1))
-                                || entry.era().firstInstant() > Long.parseLong(noted.group(3)))
+                                || (entry.era().firstInstant() > Long.parseLong(noted.group(3))
+                                        && !entry.era().id().equals(noted.group(4))))
                         .isEmpty();
     }
 
     /** For a store that went back in a way that it does not show, and that no server remembers. */
     public Era begin() {
-        return settle(Evidence.DECLARED, () -> true);
+        return settle(Evidence.DECLARED);
     }
 
-    private Era settle(Evidence evidence, BooleanSupplier remembersAnEra) {
+    private Era settle(Evidence evidence) {
         Latest latest = latest();
         List<ObjectInfo> listed = latest.listed();
         Optional<Entry> last = latest.entry();
-        if (evidence == Evidence.NONE
-                && last.filter(this::isUntouched)
-                        .filter(this::isAtAKnownEndpoint)
-                        .isPresent()) {
-            try {
-                return append(listed, last.get().era());
-            } catch (TidemarkException e) {
-                // A full store must still start, so that it can be cleaned.
-                LOG.warn("The store's canary cannot be renewed now. {}", e.getMessage());
-                return last.get().era();
-            }
+        if (evidence == Evidence.NONE && last.filter(this::isUntouched).isPresent()) {
+            return goOnFrom(listed, last.get());
         }
-        long firstInstant = listed.isEmpty() && !remembersAnEra.getAsBoolean()
+        if (evidence == Evidence.NONE && records.numberOf(records.list()) != records.numberOf(listed)) {
+            // A running server has replaced the canary meanwhile.
+            return settle(evidence);
+        }
+        long firstInstant = evidence == Evidence.NONE && listed.isEmpty() && !hasHadATable()
                 ? 0
                 : instantAbove(last.map(entry -> entry.era().firstInstant()).orElse(0L));
         Era begun = new Era(scheduler.uniqueName(), firstInstant);
-        Era settled = append(listed, begun);
+        Era settled = append(listed, begun, true);
         if (!settled.equals(begun)) {
             return evidence == Evidence.DECLARED ? begin() : settled;
         }
@@ -238,19 +235,42 @@ public final class Eras {
         return begun;
     }
 
-    /** Nodes may reach one bucket by several endpoints, so the canary cannot name it. */
-    private boolean isAtAKnownEndpoint(Entry entry) {
-        return addressesIn(entry.era())
-                .map(used -> used.hasThisAddress() || used.isEmpty() || hasPeers.getAsBoolean() || used.leadHere())
-                .orElse(true);
+    /** Within the era, so that the servers' notes of slots still count. */
+    private Era goOnFrom(List<ObjectInfo> listed, Entry last) {
+        Era era = last.era();
+        Stamp stamp = stampOf(last.canary());
+        // The first servers of a new cluster start together, and have nothing to skip.
+        boolean isNew = stamp.atAStart() && era.firstInstant() == 0 && !hasHadATable();
+        Era next = isNew || hasPeers.getAsBoolean() ? era : new Era(era.id(), instantAbove(era.firstInstant()));
+        try {
+            if (!next.equals(era)) {
+                new Restart(era.firstInstant(), stamp.millis(), next.firstInstant()).noteIn(store, era);
+            }
+            Era settled = append(listed, next, true);
+            // A server that came first has made its own choice just now, unless it was only renewing the canary.
+            return settled.equals(era) && !next.equals(era) ? settle(Evidence.NONE) : settled;
+        } catch (TidemarkException e) {
+            // A full store must still start, so that it can be cleaned.
+            LOG.warn("The store's canary cannot be renewed now. {}", e.getMessage());
+            return next;
+        }
     }
 
-    private Optional<KnownAddresses> addressesIn(Era era) {
-        return store instanceof ClusterStore cluster
-                ? Optional.of(new StorePlace(cluster.config().main(), store, scheduler))
-                        .filter(main -> !main.isFolder())
-                        .map(main -> new KnownAddresses(main, store, ADDRESSES + era.id() + "/"))
-                : Optional.empty();
+    private boolean hasHadATable() {
+        return !store.list("log/", 1).isEmpty();
+    }
+
+    private Stamp stampOf(String canary) {
+        try {
+            ByteBuffer body = CANARY.open(store.get(canary), canary);
+            return body.remaining() == CANARY_BYTES
+                    ? new Stamp(body.getLong(), body.get() == 1)
+                    // Those of release 0.5.0 are empty.
+                    : new Stamp(
+                            store.modifiedAt(canary).map(Instant::toEpochMilli).orElse(0L), false);
+        } catch (DamagedObjectException replacedOrRotten) {
+            return new Stamp(0, true);
+        }
     }
 
     private boolean isUntouched(Entry entry) {
@@ -284,11 +304,15 @@ public final class Eras {
     }
 
     /** Returns the era that is recorded afterwards, which is another's if that came first. */
-    private Era append(List<ObjectInfo> listed, Era era) {
+    private Era append(List<ObjectInfo> listed, Era era, boolean atAStart) {
         String canary = CANARIES + NumberedRecords.digits(records.numberOf(listed) + 1) + "-" + scheduler.uniqueName()
                 + "-" + String.join("-", signsOfThisPlace());
         // A late copy of a plain put would arrive anew, and pass for a restore.
-        store.putIfAbsent(canary, new Envelope("TMCA", 1).seal(new byte[0]));
+        store.putIfAbsent(
+                canary,
+                CANARY.seal(
+                        CANARY_BYTES,
+                        body -> body.putLong(scheduler.nowMillis()).put((byte) (atAStart ? 1 : 0))));
         store.arrivalOf(canary).ifPresent(arrival -> records.append(listed, new Entry(era, canary, arrival)));
         Latest latest = latest();
         List<ObjectInfo> now = latest.listed();

@@ -23,10 +23,6 @@ record KnownAddresses(StorePlace main, ObjectStore holder, String folder) {
         }
     }
 
-    boolean isEmpty() {
-        return holder.list(folder, 1).isEmpty();
-    }
-
     /** Whether one of them leads to this very store. */
     boolean leadHere() {
         return hasThisAddress()
@@ -45,7 +41,7 @@ record KnownAddresses(StorePlace main, ObjectStore holder, String folder) {
         }
     }
 
-    boolean hasThisAddress() {
+    private boolean hasThisAddress() {
         return holder.stat(ownName()).isPresent();
     }
 

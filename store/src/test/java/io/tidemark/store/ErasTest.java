@@ -13,6 +13,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ErasTest {
     private final SystemScheduler scheduler = new SystemScheduler();
     private final ObjectStore store = new MemoryStore();
-    private final Eras eras = new Eras(store, scheduler);
+    private final Eras eras = new Eras(store, scheduler, () -> true);
 
     @AfterEach
     void stop() {
@@ -36,6 +37,45 @@ class ErasTest {
         assertThat(scheduler.map(Collections.nCopies(64, eras), 8, Eras::join)).containsOnly(first);
         eras.join();
         assertThat(store.list("", 9)).hasSize(3);
+    }
+
+    @Test
+    void aStartWithNoRunningPeerSkipsInstantsWithinTheEra() {
+        Era first = eras.join();
+        assertThat(new Eras(store, scheduler).join())
+                .as("beside the first start")
+                .isEqualTo(first);
+        long beforeTheStop = scheduler.nowMillis();
+        eras.leave();
+
+        Era next = new Eras(store, scheduler).join();
+
+        assertThat(next.id()).isEqualTo(first.id());
+        assertThat(next.firstInstant()).isGreaterThanOrEqualTo(beforeTheStop * 1000);
+        assertThat(eras.join()).as("beside a running peer").isEqualTo(next);
+        Restarts restarts = Restarts.of(store, next);
+        assertThat(restarts.before(next.firstInstant())).isZero();
+        assertThat(restarts.all())
+                .singleElement()
+                .satisfies(restart -> assertThat(restart.untilMillis()).isGreaterThanOrEqualTo(beforeTheStop));
+        assertThat(Restarts.of(store, eras.begin())).as("after a restore").isEqualTo(Restarts.NONE);
+    }
+
+    @Test
+    void aCanaryThatAPeerReplacesUnderAStartIsNoRestore() {
+        Era first = eras.join();
+        List<String> asked = new ArrayList<>();
+        ObjectStore overtaken = new ForwardingStore(store) {
+            @Override
+            public Optional<String> arrivalOf(String location) {
+                if (asked.add(location) && asked.size() == 1) {
+                    eras.keepUpWith(1);
+                }
+                return super.arrivalOf(location);
+            }
+        };
+
+        assertThat(new Eras(overtaken, scheduler, () -> true).join()).isEqualTo(first);
     }
 
     @Test
@@ -112,7 +152,7 @@ class ErasTest {
 
     @Test
     void busyServersShareACanaryAndIdleOnesWriteNone() {
-        Eras other = new Eras(store, scheduler);
+        Eras other = new Eras(store, scheduler, () -> true);
         Era era = other.join();
         eras.join();
         List<String> atTheStart = locations();
@@ -132,13 +172,13 @@ class ErasTest {
 
     @Test
     void aRunningServerDoesNotHideARestore() {
-        eras.join();
+        Era first = eras.join();
         locations().forEach(location -> store.put(location, store.get(location)));
 
         eras.keepUpWith(1);
         eras.leave();
 
-        assertThat(new Eras(store, scheduler).join().firstInstant()).isPositive();
+        assertThat(new Eras(store, scheduler).join().id()).isNotEqualTo(first.id());
     }
 
     private List<String> locations() {
@@ -157,7 +197,12 @@ class ErasTest {
             }
         };
 
-        assertThat(new Eras(full, scheduler).join()).isEqualTo(first);
+        eras.leave();
+
+        Era next = new Eras(full, scheduler).join();
+
+        assertThat(next.id()).isEqualTo(first.id());
+        assertThat(next.firstInstant()).isPositive();
     }
 
     @Test
@@ -190,6 +235,6 @@ class ErasTest {
         Era next = new Eras(replica, scheduler).join();
 
         assertThat(next.firstInstant()).isPositive();
-        assertThat(new Eras(replica, scheduler).join()).isEqualTo(next);
+        assertThat(new Eras(replica, scheduler).join().id()).isEqualTo(next.id());
     }
 }

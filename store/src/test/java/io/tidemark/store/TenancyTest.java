@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -487,22 +486,6 @@ class TenancyTest {
     void stopEndpoints() {
         System.clearProperty(ENDPOINT_PROPERTY);
         endpoints.values().forEach(server -> server.stop(0));
-    }
-
-    @Test
-    void aBucketAtSuchAnEndpointBeginsAnEraUnlessAServerVouchesForIt() {
-        ObjectStore objects = new MemoryStore();
-        BiFunction<Integer, Boolean, Era> join = (endpoint, hasPeers) -> new Eras(
-                        Stores.joined(
-                                StoreConfig.of(bucket("main", endpoint, objects).address()), any -> objects, clock),
-                        clock,
-                        () -> hasPeers)
-                .join();
-        Era first = join.apply(1, false);
-
-        assertThat(join.apply(2, true)).isEqualTo(first);
-        assertThat(join.apply(2, false)).isEqualTo(first);
-        assertThat(join.apply(3, false).firstInstant()).isPositive();
     }
 
     @Test

@@ -84,7 +84,7 @@ public final class Settling {
             keys += commit.keyCount();
             if (keys >= burden) {
                 long fences = state.history().tailMap(Math.max(lastRound, commit.instant()), false).values().stream()
-                        .filter(event -> event.kind() == Event.Kind.FENCE)
+                        .filter(event -> event.kind() == Event.Kind.FENCE || event.kind() == Event.Kind.RESTORE)
                         .limit(Long.SIZE)
                         .count();
                 return Math.max(0, fences - 1);

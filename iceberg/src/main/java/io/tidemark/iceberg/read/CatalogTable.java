@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.iceberg.metadata.IcebergView;
+import io.tidemark.store.Restarts;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotIds;
@@ -20,7 +21,11 @@ import java.util.regex.Pattern;
  * @param snapshots the retained ones, up to the one that is current for this client
  */
 public record CatalogTable(
-        TableState state, TableReader reader, IcebergView iceberg, NavigableMap<Long, Snapshot> snapshots) {
+        TableState state,
+        TableReader reader,
+        IcebergView iceberg,
+        NavigableMap<Long, Snapshot> snapshots,
+        Restarts restarts) {
     private static final Pattern AT_INSTANT = Pattern.compile("(.+)@([0-9]{1,18})");
 
     /** Without its instant. */
@@ -42,7 +47,8 @@ public record CatalogTable(
                 state,
                 server.reader(state),
                 new IcebergView(state.schema(), state.header().properties()),
-                state.snapshots().headMap(at, true));
+                state.snapshots().headMap(at, true),
+                server.restarts());
     }
 
     public Optional<Snapshot> current() {

@@ -151,7 +151,7 @@ public final class TableLoader {
         String lostList = audience.mayIgnoreTheLog()
                 ? folder.path("that-time-was-lost-when-the-table-was-restored-from-a-backup.avro")
                 : null;
-        LostTime.in(table.state())
+        LostTime.in(table.state(), table.restarts())
                 .forEach(lost -> MetadataJson.hide(metadata, lost.fromMillis(), lost.toMillis(), lostList));
         // Clients notice a change by this location, and only those that read manifests ever open it.
         Function<JsonNode, String> place = json -> withManifests == 0

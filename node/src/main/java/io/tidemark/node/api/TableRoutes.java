@@ -106,7 +106,7 @@ record TableRoutes(NodeContext context, Server server, FileAccess access) {
     private Object timeline(Exchange exchange) {
         List<ObjectNode> latestFirst = state(exchange).history().descendingMap().values().stream()
                 .limit(exchange.queryInteger("limit").orElse(DEFAULT_EVENTS))
-                .map(Views::event)
+                .map(views()::event)
                 .toList();
         return Map.of("events", latestFirst.reversed());
     }

@@ -98,12 +98,13 @@ final class TimeTravel {
         }
     }
 
-    private static void requireNotLost(TableState table, long millis) {
-        for (LostTime lost : LostTime.in(table)) {
+    private void requireNotLost(TableState table, long millis) {
+        for (LostTime lost : LostTime.in(table, server.restarts())) {
             if (lost.includes(millis)) {
                 throw ErrorCode.EXPIRED.error("Table '" + table.name()
-                        + "' was restored, and cannot tell which rows it had from "
-                        + Instant.ofEpochMilli(lost.fromMillis()) + " until " + Instant.ofEpochMilli(lost.toMillis()));
+                        + "' had stopped or was restored, and cannot tell which rows it had from "
+                        + Instant.ofEpochMilli(lost.fromMillis()) + " until " + Instant.ofEpochMilli(lost.toMillis())
+                        + ". Read it by an instant of its timeline.");
             }
         }
     }

@@ -71,6 +71,14 @@ record Views(Server server, boolean hasWorkers) {
         if (server.restoredInstant() > 0) {
             view.put("restored_instant", server.restoredInstant());
         }
+        server.restarts().all().stream()
+                .map(restart -> table.history().get(restart.toInstant()))
+                .filter(event -> event != null && event.kind() == Event.Kind.RESTORE)
+                .distinct()
+                .forEach(skip -> view.withArray("skipped")
+                        .addObject()
+                        .put("after", skip.backupInstant())
+                        .put("before", skip.instant()));
         view.set("last_takeover", takeover(table.leader().lastTakeover()));
         return view.set("indexes", indexes(table));
     }
@@ -126,11 +134,13 @@ record Views(Server server, boolean hasWorkers) {
                         .put("handed_over", last.handedOver());
     }
 
-    static ObjectNode event(Event event) {
+    ObjectNode event(Event event) {
+        boolean isRestart =
+                event.kind() == Event.Kind.RESTORE && server.restarts().skippedTo(event.instant());
         return Json.object()
                 .put("instant", event.instant())
                 .put("time", Instant.ofEpochMilli(event.timeMillis()).toString())
-                .put("kind", lowerCase(event.kind()))
+                .put("kind", lowerCase(isRestart ? Event.Kind.FENCE : event.kind()))
                 .put("detail", event.detail())
                 .put("caller", event.caller())
                 .put("files", event.files())

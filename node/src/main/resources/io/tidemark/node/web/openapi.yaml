@@ -1091,6 +1091,14 @@ components:
         instant: {$ref: "#/components/schemas/Long", description: "The latest instant"}
         oldest_instant: {$ref: "#/components/schemas/Long", description: "The oldest instant that can still be read"}
         restored_instant: {$ref: "#/components/schemas/Long", description: "If the store was ever restored, where instants went on after the last time"}
+        skipped:
+          type: array
+          description: The instants that retained restarts of the whole cluster have passed over
+          items:
+            type: object
+            properties:
+              after: {$ref: "#/components/schemas/Long"}
+              before: {$ref: "#/components/schemas/Long"}
         files: {$ref: "#/components/schemas/Long", description: "The data files at the latest instant"}
         stored_rows: {$ref: "#/components/schemas/Long", description: "Replaced rows count until they are compacted"}
         bytes: {$ref: "#/components/schemas/Long", description: "The size of those files"}

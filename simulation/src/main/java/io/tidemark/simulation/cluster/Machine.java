@@ -1,7 +1,6 @@
 package io.tidemark.simulation.cluster;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.identity.Doorkeeper;

@@ -40,6 +40,7 @@ final class Setbacks {
     private final TableHeader header;
     private final ObjectStore objects = new MemoryStore();
     private final Map<String, SlotNotes.Note> notesOnDisk = new HashMap<>();
+    private final Map<String, String> keptArrivals = new HashMap<>();
     private String mainName = "main:";
     private boolean separateLog;
     private boolean mainTakesPuts = true;
@@ -64,6 +65,11 @@ final class Setbacks {
         }
 
         @Override
+        public Optional<String> arrivalOf(String location) {
+            return super.arrivalOf(location).map(arrival -> keptArrivals.getOrDefault(location, arrival));
+        }
+
+        @Override
         public String uriOf(String location) {
             return (separateLog && location.startsWith("log/") ? "logs:" : mainName) + location;
         }
@@ -80,6 +86,7 @@ final class Setbacks {
         new TableLog(store, header.id()).create(header, scheduler.nowMillis());
         dice.oneOf(List.<Runnable>of(
                         this::restore,
+                        this::goBackUnseen,
                         this::moveToAReplica,
                         this::loseSlotAtOnce,
                         this::loseUnwitnessedSlot,
@@ -92,7 +99,6 @@ final class Setbacks {
     private void restore() {
         List<Long> kept = run();
         kept.addAll(run());
-        Violation.unless(kept.getLast() == kept.size() + 1, () -> "A restart skipped instants: " + kept);
         Map<String, byte[]> backup = new TreeMap<>();
         locationsIn("").forEach(location -> backup.put(location, objects.get(location)));
         List<Long> lost = run();
@@ -111,11 +117,34 @@ final class Setbacks {
         }
     }
 
-    /** It keeps every object's arrival, and may lack the last commits. */
+    /** As to a snapshot of its disk, under servers whose own disks go back too. */
+    private void goBackUnseen() {
+        List<Long> kept = run();
+        Map<String, byte[]> snapshot = new TreeMap<>();
+        locationsIn("").forEach(location -> snapshot.put(location, objects.get(location)));
+        Map<String, String> arrivals = new HashMap<>();
+        snapshot.keySet()
+                .forEach(location ->
+                        arrivals.put(location, store.arrivalOf(location).orElseThrow()));
+        List<Long> lost = run();
+        objects.delete(locationsIn(""));
+        snapshot.forEach(objects::put);
+        keptArrivals.putAll(arrivals);
+        notesOnDisk.clear();
+        run();
+        TableState state = timeline(SlotNotes.NONE).fresh().state();
+        kept.forEach(state::checkReadable);
+        Violation.unless(
+                lost.stream().noneMatch(instant -> isReadable(state, instant)),
+                () -> "A lost instant of " + lost + " can be read after the store went back unseen");
+    }
+
+    /** It keeps every object's arrival, and may lack the last commits, for which the servers' notes must not wait. */
     private void moveToAReplica() {
-        long last = run().getLast();
+        run();
+        Era before = start();
         mainName = "replica:";
-        Violation.unless(run().getFirst() > last + 1, () -> "A replica went on with the next instant");
+        Violation.unless(!start().id().equals(before.id()), () -> "A replica went on in the original's era");
     }
 
     private void loseSlotAtOnce() {
@@ -196,7 +225,8 @@ final class Setbacks {
     private Era start() {
         int servers = dice.between(1, 4);
         List<Era> joined = scheduler.map(Collections.nCopies(servers, new Eras(store, scheduler)), servers, Eras::join);
-        Violation.unless(joined.stream().distinct().count() == 1, () -> "Servers joined several eras: " + joined);
+        Violation.unless(
+                joined.stream().map(Era::id).distinct().count() == 1, () -> "Servers joined several eras: " + joined);
         return joined.getFirst();
     }
 

@@ -54,10 +54,15 @@ final class LossMutations {
                     "Go by the arrival alone",
                     new Edit("Eras", "isOfThisPlace(entry.canary())", "true")),
             new Mutation(
-                    "canary-renewed",
-                    "Each start replaces the canary, so that any restore must put it back",
-                    "Keep it",
-                    new Edit("Eras", "return append(listed, last.get().era());", "return last.get().era();")),
+                    "restart-skips",
+                    "A start with no running peer skips instants",
+                    "Go on from the last",
+                    new Edit("Eras", "isNew || hasPeers.getAsBoolean()", "true")),
+            new Mutation(
+                    "restart-keeps-notes",
+                    "The servers' notes outlast a restart",
+                    "Begin an era",
+                    new Edit("Eras", "new Era(era.id(), instantAbove", "new Era(scheduler.uniqueName(), instantAbove")),
             new Mutation(
                     "restore-voids-notes",
                     "A restore voids the servers' notes",

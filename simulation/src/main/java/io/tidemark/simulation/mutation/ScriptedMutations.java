@@ -54,11 +54,11 @@ final class ScriptedMutations {
                             new Edit("Tenancy", "whereabouts.knowThisEndpoint()", "true"))
                     .shownBy("TenancyTest#nor*"),
             new Mutation(
-                            "era-endpoint",
-                            "A main bucket at an unknown endpoint begins an era",
+                            "owner-vague",
+                            "A main bucket must prove that it is an owner whose endpoint is not on record",
                             "Go by its name",
-                            new Edit("Eras", ".filter(this::isAtAKnownEndpoint)", ""))
-                    .shownBy("TenancyTest#aBucketAtSuch*"),
+                            new Edit("Tenancy", "provesToBe(listed, owner.get())", "true"))
+                    .shownBy("TenancyTest#aCopyAtThe*"),
             new Mutation(
                             "canary-erased",
                             "A versioned bucket keeps no old canary",

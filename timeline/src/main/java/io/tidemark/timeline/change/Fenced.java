@@ -9,7 +9,7 @@ import io.tidemark.timeline.state.TableState;
  * A server takes over as sequencer. The old one's jobs end with it, so their pins do too, but not those of readers.
  *
  * @param url empty to say that it has left
- * @param skipTo after a restore, this record's instant. A lost history may have given out those that it passes over.
+ * @param skipTo after a restore or a restart of the whole cluster, this record's instant. A lost history may have given out those that it passes over.
  * @param skipFrom the backup's last instant. The record that raises the level for the skip lies in the gap too.
  */
 public record Fenced(

@@ -4,7 +4,6 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.Era;
-import io.tidemark.store.ObjectStore;
 import io.tidemark.store.PrivateFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,7 +17,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,18 +45,6 @@ public final class FolderSlotNotes implements SlotNotes {
         this.prefix = era.id() + "-";
         this.scheduler = scheduler;
         scheduler.start(this::deleteThoseOfOtherEras);
-    }
-
-    /** Whether a server with this folder has had a table of this store, in any era. The folder may have served another store. */
-    public static boolean knowATableOf(ObjectStore store, Path dir) {
-        try (Stream<Path> notes = Files.list(dir.resolve(FOLDER))) {
-            return notes.map(note -> note.getFileName().toString())
-                    .filter(name -> name.matches("\\w+-\\w+"))
-                    .map(name -> TableLog.folderOf(name.substring(name.indexOf('-') + 1)))
-                    .anyMatch(log -> !store.list(log, 1).isEmpty());
-        } catch (IOException none) {
-            return false;
-        }
     }
 
     @Override

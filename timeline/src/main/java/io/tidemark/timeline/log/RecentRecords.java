@@ -2,6 +2,7 @@ package io.tidemark.timeline.log;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.Fenced;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -30,12 +31,16 @@ final class RecentRecords {
                 if (batch == null || !batch.token().equals(token)) {
                     return true;
                 }
-                if (batch.changes().reversed().stream().limit(unread).anyMatch(wanted)) {
-                    return true;
-                }
-                unread -= batch.changes().size();
-                if (unread <= 0) {
-                    return false;
+                for (Change change : batch.changes().reversed()) {
+                    if (wanted.test(change)) {
+                        return true;
+                    }
+                    unread = change instanceof Fenced fence && fence.skipTo() > 0
+                            ? fence.skipFrom() - after
+                            : unread - 1;
+                    if (unread <= 0) {
+                        return false;
+                    }
                 }
                 token = batch.previousToken();
                 slot--;

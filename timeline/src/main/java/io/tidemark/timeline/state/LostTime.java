@@ -1,24 +1,46 @@
 package io.tidemark.timeline.state;
 
+import io.tidemark.store.Restarts;
+import io.tidemark.store.Restarts.Restart;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The time between a backup and its restore, in which commits that are lost may have been current. Its end is not part of it. */
+/** The time between a backup and its restore, or a stop and the next start, in which commits that are lost may have been current. Its end is not part of it. */
 public record LostTime(long fromMillis, long toMillis) {
 
-    /** No table reaches it but by a restore, whose instant is the microsecond at which a server noticed it. */
+    /** No table reaches it but by a restore or a restart, whose instant is the microsecond of that start. */
     private static final long LEAST_RESTORED_INSTANT = 1L << 36;
 
-    public static List<LostTime> in(TableState state) {
+    public static List<LostTime> in(TableState state, Restarts restarts) {
         Stream<LostTime> retained = state.history().tailMap(LEAST_RESTORED_INSTANT, true).values().stream()
                 .filter(event -> event.kind() == Event.Kind.RESTORE)
                 .flatMap(restore -> Stream.ofNullable(state.history().lowerEntry(restore.instant()))
                         .map(Map.Entry::getValue)
                         .map(last -> between(last, restore, PassedTime.recorded(state))));
-        return Stream.concat(beforeTheFirstEvent(state), retained)
-                .filter(lost -> lost.fromMillis < lost.toMillis)
+        List<LostTime> left = Stream.concat(beforeTheFirstEvent(state), retained)
+                .filter(LostTime::lasts)
                 .toList();
+        for (Restart restart : restarts.all()) {
+            left = left.stream()
+                    .flatMap(lost -> lost.outsideTheRunBefore(restart))
+                    .toList();
+        }
+        return left;
+    }
+
+    /** A table may have been idle for long before its cluster stopped. */
+    private Stream<LostTime> outsideTheRunBefore(Restart restart) {
+        return restart.untilMillis() < restart.fromMillis()
+                ? Stream.of(this)
+                : Stream.of(
+                                new LostTime(fromMillis, Math.min(toMillis, restart.fromMillis())),
+                                new LostTime(Math.max(fromMillis, restart.untilMillis() + 1), toMillis))
+                        .filter(LostTime::lasts);
+    }
+
+    private boolean lasts() {
+        return fromMillis < toMillis;
     }
 
     /** The oldest snapshot outlasts its events. Any instant after a restore still tells that restore's time. */

@@ -310,9 +310,9 @@ public record TableState(
         if (next != null
                 && next.getValue().kind() == Event.Kind.RESTORE
                 && next.getValue().backupInstant() < at) {
-            throw ErrorCode.EXPIRED.error(
-                    "Instant " + at + " was lost: table '" + name() + "' was restored from a backup to instant "
-                            + next.getValue().backupInstant() + ", and went on from " + next.getKey());
+            throw ErrorCode.EXPIRED.error("Instant " + at + " was lost or skipped: table '" + name()
+                    + "' had stopped at or was restored from a backup to instant "
+                    + next.getValue().backupInstant() + ", and went on from " + next.getKey());
         }
     }
 

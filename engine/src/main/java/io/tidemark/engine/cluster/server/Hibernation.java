@@ -140,6 +140,8 @@ record Hibernation(Host host, Timeline timeline) {
     /** Latest first, without the comings and goings of sequencers. */
     private static Stream<Event> work(TableState state) {
         return state.history().descendingMap().values().stream()
-                .filter(event -> event.kind() != Event.Kind.FENCE && event.kind() != Event.Kind.REST);
+                .filter(event -> event.kind() != Event.Kind.FENCE
+                        && event.kind() != Event.Kind.RESTORE
+                        && event.kind() != Event.Kind.REST);
     }
 }

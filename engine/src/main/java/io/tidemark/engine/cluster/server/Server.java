@@ -29,6 +29,7 @@ import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.Restarts;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.timeline.log.Smile;
@@ -422,7 +423,11 @@ public final class Server implements AutoCloseable {
 
     /** Lower instants were given out before the store's last restore. Zero if it has had none. */
     public long restoredInstant() {
-        return host.memory().firstInstant();
+        return restarts().before(host.memory().firstInstant());
+    }
+
+    public Restarts restarts() {
+        return host.memory().restarts();
     }
 
     public WritesInFlight writes() {

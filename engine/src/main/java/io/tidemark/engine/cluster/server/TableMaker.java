@@ -26,7 +26,9 @@ record TableMaker(Host host, HostedTables tables) {
         // The catalog may have lost the entry of a dropped table.
         long firstInstant = Math.max(vacancy.firstInstant(), host.liveNames().instantAfterDrops(name));
         caller.checkWaiting();
-        return new FreeName(vacancy.generation(), firstInstant, vacancy.idEnding());
+        // A history that the store has lost may have had a table of this name too.
+        return new FreeName(
+                vacancy.generation(), Math.max(firstInstant, host.memory().firstInstant()), vacancy.idEnding());
     }
 
     TableState create(FreeName vacancy, TableHeader header, List<Command> first) {
