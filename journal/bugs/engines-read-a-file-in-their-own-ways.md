@@ -10,8 +10,8 @@ Tidemark always agreed on what a file holds. Comparing queries with and without 
 | The same, an INT96 time that ends in 1,700 ns | Trino rounds to 2 µs | Cuts to 1 µs, as Spark does | Another time, and a filter found nothing |
 
 **Legacy days.** Indexing them as stored is right for Iceberg, whose readers do not shift, and Delta inherited that rule. Spark's legacy
-files in a Delta table are now bound as `unchecked`, so such a key fails as its value does, and Spark scans. Converting would be kinder,
-but needs [the writer's zone rules](values-that-a-footer-hides.md#the-julian-calendar). Hive's files are left alone: `unchecked` would
+files in a Delta table are now bound as `unchecked`, so such a key fails as its value does, and Spark scans. Converting
+needs the writer's zone rules, and [came later](a-legacy-date-stopped-a-delta-index.md). Hive's files are left alone: `unchecked` would
 also refuse their nanoseconds, and Spark 4 does not shift them by default.
 
 **Trino.**

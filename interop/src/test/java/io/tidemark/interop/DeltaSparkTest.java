@@ -11,6 +11,7 @@ import io.tidemark.client.Read;
 import io.tidemark.client.Rows;
 import io.tidemark.client.Table;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.schema.Micros;
 import io.tidemark.interop.source.Scrape;
 import io.tidemark.minio.MinioServer;
 import java.io.IOException;
@@ -330,30 +331,37 @@ class DeltaSparkTest {
     }
 
     @Test
-    void noIndexHoldsALegacyDayAsAnotherDay() {
+    void legacyDaysAndTimesAreThoseThatSparkReads() {
+        String zoneBefore = sql("SELECT current_timezone()").getFirst().getFirst();
         sql("SET spark.sql.parquet.datetimeRebaseModeInWrite=LEGACY");
         sql("SET spark.sql.parquet.int96RebaseModeInWrite=LEGACY");
         try {
-            sql("CREATE TABLE $ USING delta AS SELECT 1 id, date'2020-01-01' d, timestamp'2020-01-01' t");
-            follow();
-            index("d");
-            table.createIndex(IndexDefinition.of("id", "id").including("d")).awaitReady();
-            assertThat(ids("d", "2020-01-01")).containsExactly(1);
-            sql("INSERT INTO $ VALUES (2, date'0001-01-01', timestamp'0001-01-01')");
+            sql("CREATE TABLE $ (id INT, d DATE, t TIMESTAMP) USING delta");
+            // Java's rules for the third differ from Spark's table.
+            for (String zone : List.of("UTC", "+05:30", "Africa/Maputo", "America/Los_Angeles")) {
+                sql("SET TIME ZONE '" + zone + "'");
+                sql("INSERT INTO $ SELECT id, date(at), timestamp(at) FROM VALUES (1, '0001-01-01 00:00:00'),"
+                        + " (2, '1000-03-01 01:02:03.000004'), (3, '1582-10-04 23:59:59'), (4, '1883-11-18 12:03:00'),"
+                        + " (5, '2020-01-01 00:00:00') AS v(id, at)");
+            }
         } finally {
+            sql("SET TIME ZONE '" + zoneBefore + "'");
             sql("RESET spark.sql.parquet.datetimeRebaseModeInWrite");
             sql("RESET spark.sql.parquet.int96RebaseModeInWrite");
         }
-        assertThat(ids("id", 2L)).containsExactly(2);
-        assertThatThrownBy(() -> ids("d", "0001-01-01")).hasMessageContaining("Julian");
-        assertThatThrownBy(() -> table.index("id")
-                        .lookup(Match.equalTo(2L), Read.latest().columns("d"))
-                        .toList())
-                .hasMessageContaining("unfit");
-        assertThatThrownBy(() -> index("t")).hasMessageContaining("Julian");
+        follow();
+        List.of("d", "t").forEach(this::index);
 
-        sql("OPTIMIZE $");
-        assertThat(ids("d", "0001-01-01")).containsExactly(2);
+        assertThat(rows(Read.latest()))
+                .map(row -> List.of(
+                        row[0].toString(),
+                        String.valueOf(((LocalDate) row[1]).toEpochDay()),
+                        String.valueOf(Micros.of((Instant) row[2]))))
+                .hasSize(20)
+                .containsExactlyInAnyOrderElementsOf(sql("SELECT id, unix_date(d), unix_micros(t) FROM $"));
+        assertThat(ids("d", "0001-01-01")).containsExactly(1, 1, 1, 1);
+        assertThat(ids("t", "1582-10-04T23:59:59Z")).containsExactly(3);
+        List.of("d", "t").forEach(this::assertExact);
     }
 
     private void follow() {

@@ -335,7 +335,7 @@ final class RowFetcher {
     private DataFile asRead(DataFile file) {
         return exactTimes
                 ? file.withSource(
-                        file.source().withBinding(file.source().binding().withUnchecked(true)))
+                        file.source().withBinding(file.source().binding().checkingTimes()))
                 : file;
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.format.parquet.footer.FileField;
@@ -64,6 +65,17 @@ public record Binding(
         return !byFieldId && names == null;
     }
 
+    /** Whether it is a Delta table's file with Spark's legacy calendar. No other that has names is taken in unchecked. */
+    @JsonIgnore
+    public boolean isReadBySpark() {
+        return unchecked && byFieldId && names != null;
+    }
+
+    /** For a read that must fail on a time which another engine may read otherwise. Its names alone find a file's fields. */
+    public Binding checkingTimes() {
+        return new Binding(byFieldId && names == null, constants, quirk, displaced, revision, names, true, blank);
+    }
+
     public Binding withNames(@Nullable FieldNames mapped) {
         return new Binding(byFieldId, constants, quirk, displaced, revision, mapped, unchecked, blank);
     }
@@ -97,7 +109,7 @@ public record Binding(
 
     private static boolean fits(FileField field, Column column) {
         try {
-            return new Projection("", List.of(field), Map.of(), BY_NAME.inspected(null, false, false), List.of(column))
+            return new Projection("", List.of(field), BY_NAME.inspected(null, false, false), List.of(column))
                     .unusedFields()
                     .isEmpty();
         } catch (DamagedObjectException misfit) {

@@ -44,7 +44,10 @@ final class FileBounds {
         Map<Integer, KeyRange> bounds = new TreeMap<>();
         for (Projection.Source source : projection.sources()) {
             Column column = source.column();
-            if (column != null && columns.contains(column) && trusted(metadata, source.leaf())) {
+            if (column != null
+                    && columns.contains(column)
+                    && trusted(metadata, source.leaf())
+                    && !projection.shifts(source.leaf())) {
                 KeyRange range = rangeOf(metadata, source.leaf(), column);
                 if (range != null) {
                     bounds.put(column.id(), range);

@@ -14,7 +14,6 @@ import io.tidemark.format.parquet.read.Projection;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -113,7 +112,7 @@ record Inspection(
         List<Column> columns = schema.columns();
         // It reads no rows, so the calendar does not matter.
         Projection projection =
-                new Projection(source.location(), fields, Map.of(), binding.inspected(null, false, false), columns);
+                new Projection(source.location(), fields, binding.inspected(null, false, false), columns);
         Verdict verdict = judge.apply(projection);
         if (verdict == null) {
             return Optional.empty();

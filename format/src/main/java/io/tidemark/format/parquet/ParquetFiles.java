@@ -165,7 +165,7 @@ public final class ParquetFiles {
         });
     }
 
-    /** The same where Spark reads the file itself. It shifts its own legacy days back, so no index may hold them as stored. */
+    /** The same where Spark reads the file itself. It shifts its own legacy days back, and so do reads by this binding. */
     public ParquetSource inspectFooterForSpark(
             String location, Schema schema, Function<List<FileField>, Binding> bind) {
         return inspectFooter(location, file -> {

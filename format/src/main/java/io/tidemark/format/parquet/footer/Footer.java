@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * What reading needs from a file's metadata, checked, and small enough to cache.
  *
  * @param safeFrom by leaf, the earliest time that a column in the {@link LegacyCalendar} has in common with ours
+ * @param zoneOfSpark see {@link LegacyCalendar#zoneOfSpark}
  * @param geoNote GeoParquet's description of the columns that hold geometries
  */
 public record Footer(
@@ -23,6 +24,7 @@ public record Footer(
         List<Group> groups,
         int rows,
         Map<Integer, Instant> safeFrom,
+        @Nullable String zoneOfSpark,
         @Nullable String geoNote) {
     public static final String GEO_NOTE = "geo";
 
@@ -48,11 +50,13 @@ public record Footer(
             if (metadata.getNum_rows() != rows && metadata.getNum_rows() != 0) {
                 throw new IllegalArgumentException("its row groups do not add up to its row count");
             }
+            LegacyCalendar calendar = new LegacyCalendar(metadata);
             return new Footer(
                     schema,
                     groups,
                     rows,
-                    new LegacyCalendar(metadata).safeFrom(schema.leaves()),
+                    calendar.safeFrom(schema.leaves()),
+                    calendar.zoneOfSpark(),
                     noteOf(metadata, GEO_NOTE).orElse(null));
         } catch (RuntimeException e) {
             throw new DamagedObjectException(

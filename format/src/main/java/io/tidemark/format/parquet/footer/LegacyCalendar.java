@@ -65,6 +65,12 @@ public final class LegacyCalendar {
         return !metadata.isSetCreated_by() || metadata.getCreated_by().startsWith("parquet-mr");
     }
 
+    /** Null unless Spark shifts this file's early times back whatever its settings. Empty if the file does not name its zone. */
+    @Nullable
+    String zoneOfSpark() {
+        return notes.containsKey(SPARK + "version") ? notes.getOrDefault(SPARK + "timeZone", "") : null;
+    }
+
     Map<Integer, Instant> safeFrom(List<Leaf> leaves) {
         Map<Integer, Instant> times = new HashMap<>();
         for (Leaf leaf : leaves) {

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ public final class Projection {
     private final Binding binding;
     private final @Nullable Map<Integer, String> mappedNames;
     private final Map<Integer, Instant> safeFrom;
+    private final @Nullable String zoneOfSpark;
     private final List<Source> sources = new ArrayList<>();
     private final List<String> unusedFields = new ArrayList<>();
     private final List<Column> absentColumns = new ArrayList<>();
@@ -49,16 +51,28 @@ public final class Projection {
 
     /** Throws {@link DamagedObjectException} if a field has the wrong type or a required one is missing. */
     public Projection(String location, Footer footer, Binding binding, List<Column> columns) {
-        this(location, footer.schema().fields(), footer.safeFrom(), binding, columns);
+        this(
+                location,
+                footer.schema().fields(),
+                footer.safeFrom(),
+                binding.isReadBySpark() ? footer.zoneOfSpark() : null,
+                binding,
+                columns);
     }
 
-    /** @param safeFrom as in {@link Footer} */
-    public Projection(
+    /** For a file that is in our calendar, or whose values are not read. */
+    public Projection(String location, List<FileField> fields, Binding binding, List<Column> columns) {
+        this(location, fields, Map.of(), null, binding, columns);
+    }
+
+    private Projection(
             String location,
             List<FileField> fields,
             Map<Integer, Instant> safeFrom,
+            @Nullable String zoneOfSpark,
             Binding binding,
             List<Column> columns) {
+        this.zoneOfSpark = zoneOfSpark;
         this.location = location;
         this.binding = binding;
         this.mappedNames = binding.names() == null ? null : binding.names().byColumnId();
@@ -78,6 +92,11 @@ public final class Projection {
     /** The columns and nested fields that are null because the file lacks them. */
     public List<Column> absentColumns() {
         return absentColumns;
+    }
+
+    /** Whether the column's early values are read as others than its statistics have. */
+    public boolean shifts(Leaf leaf) {
+        return zoneOfSpark != null && safeFrom.containsKey(leaf.index());
     }
 
     FieldReader reader(int column) {
@@ -249,10 +268,7 @@ public final class Projection {
                 throw wrongType(column, field, name);
             }
             sources.add(new Source(field.firstLeaf(), column, neverNull, List.copyOf(nullLevelsAround)));
-            return new FieldReader.Flat(
-                    first,
-                    Conversions.guarded(conversion, leaf, type, safeFrom.get(leaf.index()), binding.unchecked()),
-                    column.required());
+            return new FieldReader.Flat(first, inOurCalendar(conversion, leaf, type), column.required());
         }
         List<Column> inner = Types.children(type);
         List<FieldReader> children = new ArrayList<>();
@@ -273,6 +289,14 @@ public final class Projection {
         }
         return new FieldReader.Nested(
                 column, field, children, first, sources.size(), binding.unchecked() && binding.matchesByName());
+    }
+
+    private Conversion inOurCalendar(Conversion plain, Leaf leaf, Type type) {
+        return Optional.ofNullable(zoneOfSpark)
+                .filter(zone -> shifts(leaf))
+                .flatMap(zone -> Conversions.shiftedBack(plain, leaf, type, zone))
+                .orElseGet(
+                        () -> Conversions.guarded(plain, leaf, type, safeFrom.get(leaf.index()), binding.unchecked()));
     }
 
     private static Shape shape(Type type) {

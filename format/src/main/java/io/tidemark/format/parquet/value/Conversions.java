@@ -8,6 +8,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,24 @@ public final class Conversions {
             return exact ? new MissingTimes(whole) : whole;
         }
         return safeFrom == null ? whole : new LegacyTimes(whole, safeFrom, exact);
+    }
+
+    /**
+     * Gives the days and times that Spark reads from a column in its legacy calendar. Empty if that takes a zone which is not known.
+     *
+     * @param zone as the file names its writer's
+     */
+    public static Optional<Conversion> shiftedBack(Conversion plain, Leaf leaf, Type type, String zone) {
+        if (leaf.meaning().kind() == Kind.DATE) {
+            return Optional.of(new Boxed(type, (bytes, start, length) -> {
+                LocalDate day = SparkCalendar.dayOf(LocalDate.ofEpochDay(LittleEndian.getInt(bytes, start)));
+                return type == Type.Primitive.DATE ? day : day.atStartOfDay();
+            }));
+        }
+        return SparkCalendar.timesIn(zone)
+                .filter(shift -> type == Type.Primitive.TIMESTAMPTZ)
+                .map(shift -> new Boxed(
+                        type, (bytes, start, length) -> shift.apply((Instant) plain.value(bytes, start, length))));
     }
 
     /** Whether the stored type has values too large for the table's, so that only statistics can show a fit. */
