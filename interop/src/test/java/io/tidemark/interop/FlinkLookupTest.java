@@ -294,6 +294,38 @@ class FlinkLookupTest {
         }
     }
 
+    @Test
+    void aDayInQuotesIsAppliedWhetherOrNotItsColumnIsRead() throws Exception {
+        Table table = cluster.client.createTable(
+                "sent",
+                List.of(
+                        new ColumnDefinition("id", "int", true),
+                        new ColumnDefinition("sent", "date", false),
+                        new ColumnDefinition("ts", "timestamp", false)),
+                List.of(),
+                null);
+        table.writer()
+                .write(
+                        "load",
+                        IntStream.of(1, 2)
+                                .mapToObj(id -> new Object[] {id, LocalDate.of(2027, 1, id), null})
+                                .toList());
+        table.createIndex(IndexDefinition.of("i", "sent", "id")).awaitReady();
+        String join = " JOIN sent FOR SYSTEM_TIME AS OF two.now t ON id = n ";
+        List<String> statements = List.of(
+                Flink.addConnector(Launchers.FLINK),
+                Flink.lookupTable("sent", "id INT, sent DATE", cluster.nodes.serverUrls(), "sent"),
+                "CREATE TABLE two (n INT, now AS PROCTIME()) WITH ('connector' = 'datagen', 'fields.n.kind' = 'sequence',"
+                        + " 'fields.n.start' = '1', 'fields.n.end' = '2')",
+                "SELECT n, CAST(NULL AS DATE) FROM two" + join + "WHERE sent = '2027-01-02' UNION ALL"
+                        + " SELECT n, sent FROM two LEFT" + join + "AND '2027-01-01' = sent");
+        try (Flink job = new Flink(Launchers.FLINK, folder.resolve("sent"), Map.of(), statements)) {
+            job.awaitEnd(PATIENCE);
+            assertThat(job.rows()).containsExactlyInAnyOrder("+I[2, null]", "+I[1, 2027-01-01]", "+I[2, null]");
+        }
+        assertRefused("sent", "id INT, ts TIMESTAMP(6)", "id = n AND ts = '2027-01-02 10:00:00'", "text in quotes");
+    }
+
     private static void assertRefused(String table, String columns, String on, String advice) throws IOException {
         List<String> statements = List.of(
                 Flink.addConnector(Launchers.FLINK),

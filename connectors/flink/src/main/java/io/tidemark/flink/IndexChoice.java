@@ -16,6 +16,8 @@ import java.util.stream.Stream;
  */
 record IndexChoice(IndexStatus index, List<String> keys) {
     private static final Pattern CALL = Pattern.compile("\\w+\\((.*)\\)", Pattern.DOTALL);
+    private static final String NO_KEY = "no plain column of the table is compared with the stream. If the stream's key"
+            + " has a wider type, Flink casts the column, so cast the key instead, as in t.id = CAST(s.id AS INT).";
 
     static IndexChoice best(TableInfo table, Join join) {
         String named = join.options().index();
@@ -73,6 +75,9 @@ record IndexChoice(IndexStatus index, List<String> keys) {
     }
 
     private static String whyNone(TableInfo table, Join join) {
+        if (join.keys().isEmpty()) {
+            return NO_KEY;
+        }
         String named = join.options().index();
         List<String> varying = join.keys().stream()
                 .filter(key -> !join.constants().contains(key))
@@ -81,11 +86,12 @@ record IndexChoice(IndexStatus index, List<String> keys) {
                 .map(index ->
                         "%s on %s (%s, %s)".formatted(index.name(), index.columns(), index.layout(), index.state()))
                 .toList();
-        return "no ready index%s fits. A sorted one must begin with a key, and a hash index have only keys. The table has %s. Try: tidemark index create %s %s"
+        return "no ready index%s fits. A sorted one must begin with a key, and a hash index have only keys. The table has %s. Try: tidemark index create %s %s%s"
                 .formatted(
                         named == null ? "" : " named '" + named + "'",
                         present,
                         table.name(),
-                        String.join(",", varying.isEmpty() ? join.keys() : varying));
+                        String.join(",", varying.isEmpty() ? join.keys() : varying),
+                        varying.isEmpty() ? ". Apart from literals, " + NO_KEY : "");
     }
 }

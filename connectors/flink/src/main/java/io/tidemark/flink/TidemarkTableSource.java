@@ -2,9 +2,12 @@ package io.tidemark.flink;
 
 import io.tidemark.client.TidemarkClient;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.flink.table.api.ValidationException;
@@ -19,7 +22,10 @@ import org.apache.flink.table.expressions.ResolvedExpression;
 import org.apache.flink.table.expressions.ValueLiteralExpression;
 import org.apache.flink.table.functions.BuiltInFunctionDefinitions;
 import org.apache.flink.table.types.DataType;
+import org.apache.flink.table.types.logical.LogicalTypeFamily;
+import org.apache.flink.table.types.logical.LogicalTypeRoot;
 import org.apache.flink.table.types.logical.RowType;
+import org.jspecify.annotations.Nullable;
 
 /** Learns a join from Flink's planner, and refuses it there if it cannot be answered. */
 final class TidemarkTableSource implements LookupTableSource, SupportsProjectionPushDown, SupportsFilterPushDown {
@@ -27,6 +33,11 @@ final class TidemarkTableSource implements LookupTableSource, SupportsProjection
 
     private final TableOptions options;
     private final Set<String> constants;
+    /** The dates that must equal a literal in quotes. */
+    private final List<Map.Entry<String, LocalDate>> days = new ArrayList<>();
+    /** The other columns that must, though they hold no text. */
+    private final Set<String> quoted = new HashSet<>();
+
     private RowType row;
 
     TidemarkTableSource(TableOptions options, RowType row, Set<String> constants) {
@@ -39,6 +50,15 @@ final class TidemarkTableSource implements LookupTableSource, SupportsProjection
     public LookupRuntimeProvider getLookupRuntimeProvider(LookupContext context) {
         List<String> keys = Stream.of(context.getKeys()).map(this::columnAt).toList();
         Join join = new Join(options, row, keys, Set.copyOf(constants));
+        for (String key : keys) {
+            if (quoted.contains(key)) {
+                throw join.refusal("Flink cannot look up '" + key + "' by text in quotes. Give the literal its type, as"
+                        + " in DATE '2027-01-02' or TIMESTAMP '2027-01-02 10:00:00.000000'.");
+            }
+        }
+        for (Map.Entry<String, LocalDate> day : days) {
+            join = join.onDay(day.getKey(), day.getValue());
+        }
         try (TidemarkClient client =
                 options.client().patience(PLANNING_PATIENCE).build()) {
             var unused = new IndexLookup(client, join);
@@ -56,28 +76,62 @@ final class TidemarkTableSource implements LookupTableSource, SupportsProjection
         row = (RowType) produced.getLogicalType();
     }
 
-    /** Flink passes {@code status = 'lost'} off as one more key, and only this tells them apart. It still applies every filter itself. */
+    /**
+     * Flink passes {@code status = 'lost'} off as one more key, and only this tells them apart. It still applies every filter
+     * itself, but for a day in quotes, for which it would generate code that does not compile.
+     */
     @Override
     public Result applyFilters(List<ResolvedExpression> filters) {
         List<ResolvedExpression> noted = new ArrayList<>();
+        List<ResolvedExpression> remaining = new ArrayList<>(filters);
         for (ResolvedExpression filter : filters) {
             if (filter instanceof CallExpression call
                     && call.getFunctionDefinition().equals(BuiltInFunctionDefinitions.EQUALS)
-                    && call.getChildren().stream().anyMatch(ValueLiteralExpression.class::isInstance)) {
-                for (ResolvedExpression side : call.getResolvedChildren()) {
-                    if (side instanceof FieldReferenceExpression column) {
-                        constants.add(column.getName());
-                        noted.add(filter);
+                    && sideOf(call, FieldReferenceExpression.class) instanceof FieldReferenceExpression column
+                    && sideOf(call, ValueLiteralExpression.class) instanceof ValueLiteralExpression literal) {
+                constants.add(column.getName());
+                noted.add(filter);
+                if (isText(literal) && !isText(column)) {
+                    LocalDate day = dayIn(literal, column);
+                    if (day != null) {
+                        days.add(Map.entry(column.getName(), day));
+                        remaining.remove(filter);
+                    } else {
+                        quoted.add(column.getName());
                     }
                 }
             }
         }
-        return Result.of(noted, filters);
+        return Result.of(noted, remaining);
+    }
+
+    private static @Nullable ResolvedExpression sideOf(CallExpression call, Class<?> kind) {
+        return call.getResolvedChildren().stream()
+                .filter(kind::isInstance)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static boolean isText(ResolvedExpression expression) {
+        return expression.getOutputDataType().getLogicalType().is(LogicalTypeFamily.CHARACTER_STRING);
+    }
+
+    private static @Nullable LocalDate dayIn(ValueLiteralExpression text, FieldReferenceExpression column) {
+        try {
+            return column.getOutputDataType().getLogicalType().is(LogicalTypeRoot.DATE)
+                    ? LocalDate.parse(text.getValueAs(String.class).orElse(""))
+                    : null;
+        } catch (DateTimeParseException otherSpelling) {
+            return null;
+        }
     }
 
     @Override
     public DynamicTableSource copy() {
-        return new TidemarkTableSource(options, row, constants);
+        TidemarkTableSource copy = new TidemarkTableSource(options, row, constants);
+        copy.days.addAll(days);
+        copy.quoted.addAll(quoted);
+        return copy;
     }
 
     @Override

@@ -56,6 +56,12 @@ class IndexChoiceTest {
                 .hasMessageNotContaining("secret");
     }
 
+    @Test
+    void aJoinWithNoKeyBlamesTheCastAndNoIndex() {
+        add("fine", "sorted", "a");
+        assertThatThrownBy(this::chosen).hasMessageContaining("cast the key").hasMessageNotContaining("index");
+    }
+
     private Map<String, Object> add(String name, String layout, String... terms) {
         Map<String, Object> index =
                 new HashMap<>(Map.of("name", name, "layout", layout, "columns", List.of(terms), "state", "ready"));
