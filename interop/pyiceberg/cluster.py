@@ -60,6 +60,10 @@ class TableTest(unittest.TestCase):
             time.sleep(0.02)
         self.assertEqual(state, "ready")
 
+    def expire_history(self) -> None:
+        seen = "{id}:{instant}".format(**call("GET", self.path))
+        call("POST", self.path + "/clean", {"retain_seconds": 0}, {"Tidemark-Seen": seen})
+
     def own_rows(self, at: int | None = None) -> list[Row]:
         return call("GET", self.path + "/rows" + (f"?at={at}" if at else ""))["rows"]
 

@@ -51,6 +51,25 @@ class FollowedTest(TableTest):
         with self.assertRaisesRegex(BadRequestError, "statistics"):
             self.ids("x IS NAN", warehouse="files")
 
+    def test_the_manifests_of_the_source_are_refused(self) -> None:
+        self.source(pa.schema({"id": pa.int64()}))
+        self.follow()
+        with self.assertRaisesRegex(BadRequestError, "unset the catalog option warehouse"):
+            self.load(warehouse="plain")
+
+    def test_an_older_handle_that_may_not_read_our_store_must_name_its_snapshot(self) -> None:
+        rows = pa.table({"id": [1]})
+        source = self.source(rows.schema)
+        source.append(rows)
+        self.follow()
+        old = self.load(warehouse="files")
+        source.append(rows)
+        self.assertEqual(rows_of(old.scan()), [{"id": 1}])
+        old.catalog.load_table(self.identifier)
+        with self.assertRaisesRegex(BadRequestError, "snapshot_id"):
+            rows_of(old.scan())
+        self.assertEqual(rows_of(old.scan(snapshot_id=old.metadata.current_snapshot_id)), [{"id": 1}])
+
     def test_a_negated_bound_finds_a_nan_between_other_values(self) -> None:
         rows = pa.table({"id": [1, 2, 3], "x": [1.0, math.nan, 2.0]})
         self.source(rows.schema).append(rows)

@@ -81,7 +81,8 @@ class ImportTest(TableTest):
         unnamed.properties["rest-scan-planning-enabled"] = "false"
         with self.assertRaisesRegex(FileNotFoundError, "set-warehouse-to-plain"):
             rows_of(unnamed.load_table(self.identifier).scan())
-        self.assertEqual(self.load(warehouse="plain").scan().count(), 257)
+        with self.assertRaisesRegex(FileNotFoundError, "only-in-paths"):
+            rows_of(self.load(warehouse="plain").scan("hour = 0", selected_fields=("id",)))
 
     def test_a_change_that_would_miss_such_a_value_fails(self) -> None:
         self.import_too_many_to_copy("hour=0/a.parquet", pa.table({"id": [1, 2]}))
@@ -117,7 +118,8 @@ class ImportTest(TableTest):
         self.put("b.parquet", pa.table({"id": [3, 4], "x": [5.0, 7.0]}))
         self.import_folder()
         for condition, ids in [("x IN (0.0, 5.0)", [1, 2, 3]), ("x IN (0, 7)", [1, 2, 4]), ("x NOT IN (0.0, 5.0)", [4])]:
-            self.assertCountEqual([row["id"] for row in rows_of(self.load().scan(condition))], ids)
+            for table in self.load(), self.load(warehouse="plain"):
+                self.assertCountEqual([row["id"] for row in rows_of(table.scan(condition))], ids)
         with_infinity = rows_of(self.load().scan(In("x", [0.0, float("inf")])))
         self.assertCountEqual([row["id"] for row in with_infinity], [1, 2])
 
@@ -194,6 +196,6 @@ class ImportTest(TableTest):
         files = [self.put("a.parquet", data), self.put("b.parquet", data)]
         table.add_files(files)
         call("POST", self.path + "/compact")
-        call("POST", self.path + "/clean", {"retain_seconds": 0})
+        self.expire_history()
         self.assertEqual(rows_of(self.load().scan()), [{"id": 1}] * 2)
         self.assertTrue(all(map(os.path.exists, files)))

@@ -1,9 +1,12 @@
 import datetime
 import decimal
 import uuid
+from typing import cast
 
+import polars
 import pyarrow as pa
 from cluster import STORAGE, TableTest, call, catalog, rows_of
+from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import BadRequestError
 from pyiceberg.expressions import EqualTo, GreaterThan, In, IsNull, LessThanOrEqual, StartsWith
 from pyiceberg.table import StaticTable
@@ -38,7 +41,7 @@ class ReadTest(TableTest):
                 self.assertCountEqual(rows_of(reader.scan(snapshot_id=earlier)), self.own_rows(before))
             call("POST", self.path + "/compact")
 
-        call("POST", self.path + "/clean", {"retain_seconds": 0})
+        self.expire_history()
         with self.assertRaisesRegex(BadRequestError, "expired"):
             rows_of(table.scan(snapshot_id=earlier))
         self.assertCountEqual(rows_of(self.load().scan()), self.own_rows())
@@ -66,11 +69,38 @@ class ReadTest(TableTest):
         call("POST", self.path + "/compact")
         for table in old.refresh(), new:
             self.assertEqual(table.scan().count(), 2)
-            self.assertCountEqual(table.to_polars().collect()["id"], [1, 2])
+            self.assertCountEqual(table.scan().to_polars()["id"], [1, 2])
+            self.assertCountEqual(polars.scan_iceberg(table, snapshot_id=table.metadata.current_snapshot_id).collect()["id"], [1, 2])
         new.append(pa.table({"id": [3]}, new.schema().as_arrow()))
         self.assertEqual(rows_of(new.scan("id > 2")), [{"id": 3}])
         with self.assertRaisesRegex(ValueError, "refresh-this-one"):
             rows_of(old.scan())
+
+    def test_polars_fails_in_every_query_of_a_handle_that_may_be_old(self) -> None:
+        self.create([], id="long")
+        self.write([{"id": 1}])
+        old, plain = self.load(), self.load(warehouse="plain")
+        self.write([{"id": 2}])
+        self.assertEqual(old.to_polars().collect().rows(), [(1,)])
+        for table in old, plain:
+            table.catalog.load_table(self.identifier)
+        frame = old.to_polars()
+        for query in [frame, frame.filter(polars.col("id") == 2), frame.select(polars.len()), frame.head(1), frame.tail(1)]:
+            with self.assertRaisesRegex(polars.exceptions.SchemaError, "pass snapshot_id"):
+                query.collect()
+        with self.assertRaises(TypeError):
+            polars.scan_iceberg(old, fast_deletion_count=True).select(polars.len()).collect()
+        self.assertEqual(plain.to_polars().collect().rows(), [(1,)])
+
+    def test_a_handle_whose_cookies_are_lost_reads_no_later_snapshot(self) -> None:
+        self.create([], id="long")
+        self.write([{"id": 1}])
+        table = self.load()
+        cast(RestCatalog, table.catalog)._session.cookies.clear()
+        self.assertEqual(rows_of(table.scan()), [{"id": 1}])
+        self.write([{"id": 2}])
+        with self.assertRaisesRegex(ValueError, "refresh-this-one"):
+            rows_of(table.scan())
 
     def test_a_handle_of_a_dropped_table_does_not_read_the_next_of_its_name(self) -> None:
         self.create([], id="long", price="long")
@@ -85,11 +115,12 @@ class ReadTest(TableTest):
         for read in [lambda: rows_of(old.scan()), lambda: rows_of(old.scan(limit=1)), lambda: old.scan().count()]:
             with self.assertRaisesRegex(ValueError, "the-table-was-made-again"):
                 read()
-        with self.assertRaisesRegex(BadRequestError, "made again"):
-            old.to_polars().select("price").collect()
+        for query in old.to_polars(), old.to_polars().select("price"):
+            with self.assertRaisesRegex(polars.exceptions.SchemaError, "pass snapshot_id"):
+                query.collect()
         self.assertEqual(rows_of(new.scan("id = 'a'")), [{"id": "a", "weight": 77}])
         self.assertEqual(new.scan().count(), 1)
-        self.assertEqual(new.to_polars().collect().rows(), [("a", 77)])
+        self.assertEqual(self.load().to_polars().collect().rows(), [("a", 77)])
         new.update_schema().add_column("note", StringType()).commit()
         self.assertEqual(rows_of(new.scan()), [{"id": "a", "weight": 77, "note": None}])
 

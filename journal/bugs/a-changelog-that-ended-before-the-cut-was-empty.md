@@ -17,3 +17,5 @@ One barrier at the first commit's time looked enough. But Spark also reads nothi
 **A changelog does announce itself.** A recording showed that Spark first asks for the table `changes` in the namespace `default.t`, and loads `t` only after the 404. That reply now sets a cookie for ten minutes, under which a load has a barrier for every retained commit. Only such sessions pay, with about 300 bytes for each commit. The test is `IcebergCatalogTest.aSessionThatAsksForAChangelogGetsABarrierAsOldAsTheFirstCommit`.
 
 If Spark has cached the table for another query, it sends that first request and nothing else, as the recording shows, and `caveats/23` now does. A changelog of the latest commits sends the same, and must not be refused. Barriers for all commits in every load would mend it, at about 7 MB for each load and commit of the customer's table. We did not try that.
+
+**Later.** [A refusal](a-cached-tables-changelog-was-empty.md) has replaced the cookie, and ends the cached case.

@@ -21,3 +21,5 @@ We feared for threads that share a catalog object and each load and scan. Before
 Polars knows no name mapping, and so still reads the newer rows, as `known-bugs/caveats/16` now shows. So does a client of a followed table that may not reach our store. The test is `test_an_older_handle_fails_rather_than_read_the_rows_of_a_newer_one`.
 
 **Cleanup deleted that empty file**, as a test of this fix found. On a table with values in its paths, a refreshed handle failed with `FileNotFoundError` after a few seconds. Cleanup looks for metadata that names an expired file. It took every Parquet file there for a delete file, and removed what it could not read as one, while servers went on naming it. The empty files of manifest lists had the same fault. `NamedFiles` now reads only manifests and delete files. The test is `NamedFilesTest`.
+
+**Later.** Polars, and a client that may not reach our store, [are now stopped too](polars-read-through-an-old-handle.md).

@@ -17,3 +17,5 @@ Outside tests found these, and they are open. For each wrong answer there is a s
 The errors of [`iceberg/40`](a-scheduled-spark-stream-ends-after-the-retention.md) and [`iceberg/42`](flink-fails-on-a-decimal-literal.md) arise from an offset and a filter that stay in the client.
 
 **A second attempt for Polars' old handles.** Polars fails on a file whose partition spec its handle lacks, but only for columns that some spec partitions by identity. We gave a handle such a spec in the client. A filter that works today then failed with `unsupported type change`, since such columns cannot also have the schema that spares Polars the missing bounds. So it would break filters in order to stop old handles.
+
+**Later.** [`caveats/08`](polars-read-through-an-old-handle.md), [`iceberg/39`](flinks-deprecated-source-passed-the-stop.md) and [`iceberg/70`](misleading-files-were-served-when-too-many-to-copy.md) are fixed.

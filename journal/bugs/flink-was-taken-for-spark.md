@@ -21,3 +21,5 @@ A recording proxy showed that Spark's and Flink's requests have the same fields 
 The error above 67 million values stays too (`known-bugs/iceberg/38`). Spark adds a test for null beside a plain `>=`, so a request without one could be searched in full. But it adds none under `OR`, for a required column or with `spark.sql.constraintPropagation.enabled=false`, and such queries would wait for a read of the whole table. That was not built.
 
 **Later.** The error above 67 million values was [removed](guards-for-iceberg-clients-failed-open.md).
+
+**Later.** The deprecated source [is now stopped too](flinks-deprecated-source-passed-the-stop.md).

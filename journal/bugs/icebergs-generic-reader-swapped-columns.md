@@ -15,3 +15,5 @@ The reader is as wrong without Tidemark. After Spark's `add_files` of that file 
 
 **One reply can serve both after all.** Where the files are too many to copy, each page of a plan begins with a file of no rows and no field ids, which has the wrong shape at every position (`PositionalReaders`). A reader that goes by position fails on it, and Spark and Flink go by name and pass. Our writer used to give such a file the id -1, which Java takes for an id.
 That costs a put, and one more footer for each page. The generic reader's error is Iceberg's own, and says little. The test is the one above. With `warehouse=streams` there is no plan, and the script now shows that. The same file in manifests would shift the places by which running streams count, so we left it out there.
+
+**Later.** The readers that were still misled [are now refused](misleading-files-were-served-when-too-many-to-copy.md).

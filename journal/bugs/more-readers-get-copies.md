@@ -15,3 +15,5 @@
 **The test** is `ManifestReadersTest`, with `test_plain_manifests_lead_pyiceberg_to_a_path_column_that_is_not_selected`.
 
 **What lifting the limit would take.** A load copied 58 MiB of an import in 1.8 s, on three busy cores. By extrapolation a terabyte would hold every such load for nine hours, and double the table, also for the queries that are right today. We did not build that. The generic reader is now [stopped in another way](icebergs-generic-reader-swapped-columns.md) if it has a plan.
+
+**Later.** The readers that were still misled [are now refused](misleading-files-were-served-when-too-many-to-copy.md).

@@ -11,3 +11,5 @@
 **The cost.** Each server reads the paths of such a delete file once.
 
 **The test** is `FollowTest.polarsGetsPositionDeletesOnlyWithTheFilesThatTheyName`.
+
+**Later.** The readers that were still misled [are now refused](misleading-files-were-served-when-too-many-to-copy.md).

@@ -29,3 +29,5 @@ These six stay open. Only the first idea was run. The other verdicts come from t
 | `iceberg/42` | Anything in a plan | Flink binds its own copy of the filter to the column's type, which we cannot serve as another. |
 
 So four could be mended, at a price that we did not pay. `caveats/23` needs [a barrier for every retained commit](../bugs/a-changelog-that-ended-before-the-cut-was-empty.md) in every load, and `caveats/18` and `iceberg/31` need [copies with no limit](../bugs/more-readers-get-copies.md). Both would slow or stall the many queries that are right today. `iceberg/32` needs such copies too. `iceberg/40` and `iceberg/42` need a change in Iceberg.
+
+**Later.** [`caveats/23`](../bugs/a-cached-tables-changelog-was-empty.md), and [`caveats/18` and `iceberg/31`](../bugs/misleading-files-were-served-when-too-many-to-copy.md), now end in a refusal.

@@ -3,6 +3,7 @@
 The handle's catalog has loaded the new table, as it has whenever one program drops and creates it.
 --control reads the same handle with PyIceberg, which fails as it should.
 """
+# Fixed.
 
 import polars as pl
 import pyarrow as pa

@@ -2,7 +2,9 @@
 
 On a plain Iceberg table a handle stays at its snapshot. --control loads no second handle.
 """
+# Fixed.
 
+from polars.exceptions import SchemaError
 from pyiceberg.catalog import load_catalog
 from rig import CONTROL, run
 
@@ -16,7 +18,10 @@ def case(site):
     node.write("t", {"id": [2]})
     if not CONTROL:
         catalog.load_table("default.t")
-    got = sorted(handle.to_polars().collect()["id"])
+    try:
+        got = sorted(handle.to_polars().collect()["id"])
+    except SchemaError as error:
+        return not CONTROL and "pass snapshot_id" in str(error), f"got the error {error}"
     return got == [1], f"expected [1], the rows of the handle's snapshot, got {got}"
 
 

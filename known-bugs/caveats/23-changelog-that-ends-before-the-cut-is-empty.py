@@ -2,6 +2,7 @@
 
 All are retained, and Spark has the table in its cache from another query. --control leaves that query out.
 """
+# Fixed.
 
 import time
 
@@ -27,7 +28,7 @@ def case(site):
     if not CONTROL:
         spark.sql("DESCRIBE cached.default.t")
     got = attempt(changes)
-    return got == [1, 2] or "earlier-commits-are-not-listed" in got, f"expected [1, 2] or an error, got {got}"
+    return got == [1, 2] or "warehouse to streams" in got, f"expected [1, 2] or an error, got {got}"
 
 
 run(case)

@@ -1,4 +1,5 @@
 """Spark with warehouse=streams makes no plan on the server, and misses NaN for d > 5 in an import too large to copy. --control lets the server plan."""
+# Fixed.
 
 import math
 

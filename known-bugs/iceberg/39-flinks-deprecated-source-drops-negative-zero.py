@@ -1,4 +1,5 @@
 """Flink's deprecated source misses -0.0 for `x >= 0e0` with a snapshot. --control stores +0.0."""
+# Fixed.
 
 import re
 

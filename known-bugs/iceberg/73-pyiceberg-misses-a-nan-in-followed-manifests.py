@@ -2,10 +2,12 @@
 
 --control lets the server plan.
 """
+# Fixed.
 
 import pyarrow as pa
 from pyiceberg.catalog import load_catalog
 from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.exceptions import BadRequestError
 
 from rig import CONTROL, run
 
@@ -19,7 +21,10 @@ def case(site):
     node = site.node()
     node.insist("POST", "/v1/follows", {"table": "t", "catalog": "lake", "source": "db.t"})
     catalog = load_catalog("tidemark", type="rest", uri=node.url + "/iceberg", **({} if CONTROL else {"warehouse": "plain"}))
-    got = catalog.load_table("default.t").scan("x IS NAN").to_arrow()["id"].to_pylist()
+    try:
+        got = catalog.load_table("default.t").scan("x IS NAN").to_arrow()["id"].to_pylist()
+    except BadRequestError as error:
+        return not CONTROL and "Let the server plan" in str(error), f"got the error {error}"
     return got == [2], f"expected the row 2, got {got}"
 
 

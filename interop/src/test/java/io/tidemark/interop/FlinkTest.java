@@ -140,9 +140,12 @@ class FlinkTest {
                 Flink.restCatalog("tidemark", cluster.url(0) + "/iceberg"),
                 query.formatted("positive"),
                 query.formatted("negative"));
-        try (Flink flink = start("zeros", Map.of(), job)) {
-            assertThatThrownBy(() -> flink.awaitEnd(PATIENCE)).hasMessageContaining("Infinity");
-            assertThat(flink.rows()).containsExactly("+I[0.0]");
+        for (String current : List.of("true", "false")) {
+            try (Flink flink =
+                    start("zeros-" + current, Map.of("table.exec.iceberg.use-flip27-source", current), job)) {
+                assertThatThrownBy(() -> flink.awaitEnd(PATIENCE)).hasMessageContaining("holds -0.0");
+                assertThat(flink.rows()).containsExactly("+I[0.0]");
+            }
         }
     }
 

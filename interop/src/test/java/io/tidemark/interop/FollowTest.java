@@ -1130,9 +1130,17 @@ class FollowTest {
         Expression likeSparks = Expressions.equal("x", 0.0f);
         for (long snapshot : List.of(unfollowed, current())) {
             assertThatThrownBy(() -> planLikeFlink(snapshot, ofFlink)).hasMessageContaining("-0.0");
-            assertThat(planLikeFlink(snapshot, likeSparks)).isNotEmpty().allMatch(FollowTest::stopsFlink);
+            assertThat(planLikeFlink(snapshot, likeSparks)).anyMatch(FollowTest::stopsFlink);
         }
-        assertThat(planLikeFlink(null, likeSparks)).isNotEmpty().allMatch(FollowTest::stopsFlink);
+        assertThat(planLikeFlink(null, likeSparks)).anyMatch(FollowTest::stopsFlink);
+        try (RESTCatalog noStore = StockClients.connect(cluster.url(1), Map.of("warehouse", "files"))) {
+            assertThat(noStore.loadTable(TableIdentifier.of("default", name))
+                            .newScan()
+                            .useSnapshot(current())
+                            .filter(likeSparks)
+                            .planFiles())
+                    .allMatch(task -> ExpressionParser.toJson(task.residual()).contains("Infinity"));
+        }
         assertThat(rowsServed(likeSparks)).contains(List.of("1", "0.0"));
 
         cluster.client.table(name).createIndex(IndexDefinition.of("id", "id")).awaitReady();
@@ -1271,7 +1279,7 @@ class FollowTest {
     }
 
     private static boolean stopsFlink(FileScanTask task) {
-        return ExpressionParser.toJson(task.residual()).contains("Infinity");
+        return task.file().location().contains("for-flink");
     }
 
     @Test

@@ -31,6 +31,7 @@ import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.transforms.Transforms;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -66,7 +67,7 @@ class JavaReadTest {
     @BeforeAll
     static void start() {
         cluster = new TestCluster(folder);
-        planned = StockClients.connect(cluster.url(0), Map.of());
+        planned = StockClients.connect(cluster.url(0), Map.of("warehouse", "upserts"));
         manifests = StockClients.connect(cluster.url(1), Map.of("warehouse", "manifests"));
     }
 
@@ -75,6 +76,56 @@ class JavaReadTest {
         planned.close();
         manifests.close();
         cluster.close();
+    }
+
+    @Test
+    void aHandleStaysAtItsSnapshotAndNeverReadsTheNextTableOfItsName() throws IOException {
+        var own = create("handles");
+        own.writer().write("a", List.<Object[]>of(new Object[] {1, "a", 1L})).instantOrThrow();
+        Table old = planned.loadTable(name("handles"));
+        own.writer().write("b", List.<Object[]>of(new Object[] {2, "b", 2L})).instantOrThrow();
+        assertThat(numbers(old, Expressions.alwaysTrue())).hasSize(1);
+        old.refresh();
+        assertThat(numbers(old, Expressions.alwaysTrue())).hasSize(2);
+
+        planned.dropTable(name("handles"));
+        Table created = planned.createTable(name("handles"), old.schema());
+        assertThatThrownBy(() -> paths(old.newScan())).hasStackTraceContaining("spec");
+        assertThat(numbers(created, Expressions.alwaysTrue())).isEmpty();
+        cluster.client
+                .table("handles")
+                .writer()
+                .write("c", List.<Object[]>of(new Object[] {3, "c", 3L}))
+                .instantOrThrow();
+        created.refresh();
+        for (Table table : List.of(created, planned.loadTable(name("handles")))) {
+            assertThat(numbers(table, Expressions.alwaysTrue())).hasSize(1);
+        }
+        assertThatThrownBy(() -> paths(old.newScan())).hasStackTraceContaining("spec");
+    }
+
+    @Test
+    void aFilterOnATransformFindsItsRows() throws IOException {
+        create("transforms")
+                .writer()
+                .write("a", List.of(new Object[] {1, "Infinity!", 11L}, new Object[] {2, "b", 22L}))
+                .instantOrThrow();
+        Table table = planned.loadTable(name("transforms"));
+        for (Expression filter : List.of(
+                Expressions.equal(Expressions.truncate("text", 8), "Infinity"),
+                Expressions.in(Expressions.truncate("number", 10), 0L, 10L),
+                Expressions.not(Expressions.greaterThan(Expressions.truncate("number", 10), 10L)),
+                Expressions.equal(Expressions.transform("number", Transforms.identity()), 11L))) {
+            assertThat(numbers(table, filter)).as("%s", filter).containsExactly(11L);
+        }
+    }
+
+    private static List<Object> numbers(Table table, Expression filter) throws IOException {
+        List<Object> numbers = new ArrayList<>();
+        try (var rows = IcebergGenerics.read(table).where(filter).build()) {
+            rows.forEach(row -> numbers.add(row.getField("number")));
+        }
+        return numbers;
     }
 
     /** With one row in each file, a plan must be exactly the matching rows. */

@@ -3,9 +3,14 @@ package io.tidemark.interop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.iceberg.metadata.Json;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -21,13 +26,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
-import org.apache.iceberg.expressions.ExpressionParser;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
@@ -169,11 +175,52 @@ class ManifestReadersTest extends WithJavaCatalog {
             Files.copy(folder.resolve("lake/many.parquet"), more.resolve(copy + ".parquet"));
         }
         cluster.command("import", "many", more.toString());
+        assertOnlyClientsWithNoPlanAreRefused("many");
         for (String scan : List.of("RESTTableScan", "DataTableScan")) {
             assertThat(load("many").newScan().getClass().getSimpleName()).isEqualTo(scan);
             assertThat(firstColumn(IcebergGenerics.read(load("many")).where(Expressions.equal("v", LOW_UUID))))
                     .hasSize(257);
             cluster.command("compact", "many", "--purge");
+        }
+    }
+
+    private static void assertOnlyClientsWithNoPlanAreRefused(String name) throws Exception {
+        try (RESTCatalog streams = StockClients.connect(cluster.url(0), Map.of("warehouse", "streams"))) {
+            Table table = streams.loadTable(TableIdentifier.of("default", name));
+            assertThatThrownBy(() -> firstColumn(IcebergGenerics.read(table)))
+                    .hasStackTraceContaining("would-misread-some-files-with-no-plan");
+            assertThat(table.newIncrementalAppendScan()
+                            .fromSnapshotExclusive(table.currentSnapshot().parentId())
+                            .planFiles())
+                    .hasSize(256);
+        }
+        assertThat(servedTo("Apache Iceberg 1.10.0", "", name)).isEqualTo("client, refused");
+        assertThat(servedTo("Apache Iceberg 1.10.0", "/plain", name)).isEqualTo("client, manifests");
+        // Trino and DuckDB open the manifests, whatever the table's configuration says.
+        assertThat(servedTo("Apache Iceberg 1.12.0", "/manifests", name)).isEqualTo("server, manifests");
+        assertThat(servedTo("none", "", name)).isEqualTo("server, manifests");
+    }
+
+    /** Who is told to plan, and whether all manifests exist. The library lets nobody change its own header. */
+    private static String servedTo(String release, String prefix, String table) throws Exception {
+        URI uri = URI.create(
+                cluster.url(0) + "/iceberg/v1" + prefix + "/namespaces/default/tables/" + table + "?snapshots=all");
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            JsonNode reply = Json.parse(http.send(
+                            HttpRequest.newBuilder(uri)
+                                    .header("X-Client-Version", release)
+                                    .build(),
+                            BodyHandlers.ofString())
+                    .body());
+            FileIO io = new LocalFileIO();
+            boolean whole =
+                    TableMetadataParser.fromJson(reply.get("metadata").toString())
+                            .currentSnapshot()
+                            .allManifests(io)
+                            .stream()
+                            .allMatch(
+                                    manifest -> io.newInputFile(manifest.path()).exists());
+            return reply.at("/config/scan-planning-mode").asText() + (whole ? ", manifests" : ", refused");
         }
     }
 
@@ -301,6 +348,7 @@ class ManifestReadersTest extends WithJavaCatalog {
             Files.copy(folder.resolve("lake/swapped.parquet"), more.resolve(copy + ".parquet"));
         }
         cluster.command("import", "swapped", more.toString());
+        assertOnlyClientsWithNoPlanAreRefused("swapped");
         assertThatThrownBy(() -> firstColumn(IcebergGenerics.read(load("swapped"))))
                 .hasMessageContaining("taken by position");
         for (RESTCatalog each : List.of(manifests, catalog)) {
@@ -327,7 +375,8 @@ class ManifestReadersTest extends WithJavaCatalog {
         assertThat(planLikeFlink(Expressions.greaterThan("v", 0))).hasSize(1);
         // Spark asks in this way, and tests the rows itself.
         assertThat(planLikeFlink(Expressions.and(Expressions.notNull("v"), Expressions.equal("v", 0.0))))
-                .hasSize(1);
+                .as("the file, and one that stops Flink")
+                .hasSize(2);
         own.writer().delete("b", List.<Object[]>of(new Object[] {1L})).instantOrThrow();
         assertThat(planLikeFlink(atLeastZero)).hasSize(1);
     }
@@ -353,9 +402,10 @@ class ManifestReadersTest extends WithJavaCatalog {
         Table table = catalog.loadTable(TableIdentifier.of("default", "paged"));
         List<FileScanTask> tasks = new ArrayList<>();
         table.newScan().filter(filter).planFiles().forEach(tasks::add);
+        assertThat(tasks).filteredOn(task -> task.file().recordCount() > 0).hasSize(4);
         assertThat(tasks)
-                .hasSize(4)
-                .allMatch(task -> ExpressionParser.toJson(task.residual()).contains("Infinity"));
+                .filteredOn(task -> task.file().location().contains("for-flink"))
+                .hasSizeGreaterThan(1);
         assertThat(firstColumn(IcebergGenerics.read(table).where(filter)))
                 .hasSize(8)
                 .containsAll(values);

@@ -62,7 +62,7 @@ public record OddValues(Storage context) {
      */
     public Predicate<ParquetSource> misleadingAmong(List<ParquetSource> files, Schema schema) {
         List<Column> uuids = columnsWith(schema, Type.Primitive.UUID::equals);
-        List<Column> floating = columnsWith(schema, OddValues::isFloating);
+        List<Column> floating = floatingColumnsOf(schema);
         boolean searched = !areTooMany(
                 files.stream().filter(OddValues::isForeign).mapToLong(ParquetSource::rows), floating.size());
         return file -> isForeign(file) && misleads(file, uuids, searched ? floating : List.of());
@@ -120,6 +120,11 @@ public record OddValues(Storage context) {
                 .filter(passed::get)
                 .mapToObj(items::get)
                 .toList();
+    }
+
+    /** Also the structs that have such a field. */
+    public static List<Column> floatingColumnsOf(Schema schema) {
+        return columnsWith(schema, OddValues::isFloating);
     }
 
     public static boolean isFloating(Type type) {

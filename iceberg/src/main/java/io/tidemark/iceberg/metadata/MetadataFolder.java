@@ -4,13 +4,16 @@ import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ReadCache;
-import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.parquet.footer.Trailer;
+import io.tidemark.format.parquet.write.StoredTypes;
 import io.tidemark.format.schema.Column;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.OwnObject;
 import io.tidemark.store.health.Standing;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -27,6 +30,8 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.types.Comparators;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -172,13 +177,30 @@ public final class MetadataFolder {
 
     /** A Parquet file of no rows. The name must stand for these columns, or some of them. */
     public org.apache.iceberg.DataFile emptyFile(String name, List<Column> columns) {
+        return emptyFileOf(name, StoredTypes.elements(columns));
+    }
+
+    /** The same for a schema in Parquet's own terms. */
+    public org.apache.iceberg.DataFile emptyFileOf(String name, List<SchemaElement> schema) {
         String file = inAStoreInUse(name + ".parquet");
         long size = ensure(file, () -> {
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-            new ParquetWriter(columns, bytes).finish(folder + file);
+            bytes.writeBytes(Trailer.magic());
+            FileMetaData footer = new FileMetaData(1, schema, 0, List.of()).setCreated_by("tidemark version 1");
+            try {
+                bytes.writeBytes(
+                        Trailer.encode(folder + file, bytes.size(), footer).bytes());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
             return bytes.toByteArray();
         });
         return view.dataFile(path(file), size, 0, Map.of());
+    }
+
+    /** For a name that stands for these columns. */
+    public static String digestOf(List<Column> columns) {
+        return digest(columns.toString().getBytes(StandardCharsets.UTF_8));
     }
 
     public boolean hasList(String name) {

@@ -10,12 +10,13 @@ import java.util.SequencedCollection;
 /**
  * What the client of a load may read from the store, and so what must be written for it.
  *
- * @param ofChangelog its session has asked for the table's changelog
+ * @param plansItself it is known to scan by the manifests, whatever a table's configuration says
  */
-public record Audience(Manifests manifests, History history, Dialect dialect, boolean ofChangelog) {
+public record Audience(Manifests manifests, History history, Dialect dialect, boolean plansItself) {
     public static final Audience EXPORT = new Audience(Manifests.ALWAYS, History.NOT_READ, Dialect.PLAIN);
 
     private static final int LISTED_SNAPSHOTS = 100;
+    private static final int UNLISTED_COMMITS = 1_000;
 
     // The work of one snapshot's manifests is counted in files. Checking this many keys costs about as much as one.
     private static final int KEYS_PER_FILE = 4_096;
@@ -60,8 +61,24 @@ public record Audience(Manifests manifests, History history, Dialect dialect, bo
         this(manifests, history, dialect, false);
     }
 
-    public Audience readingAChangelog() {
-        return new Audience(manifests, history, dialect, true);
+    /**
+     * Spark's changelog is empty, with no error, if it ends before every snapshot and barrier of a load. The load may come a
+     * little later, so the listed snapshots count as slack.
+     */
+    public boolean mayMissAChangelogOf(TableState state) {
+        return unlistedCommits() < state.snapshots().size();
+    }
+
+    /** How many of the commits before the listed ones get a barrier. Each adds about 300 bytes to a load. */
+    public int unlistedCommits() {
+        if (!dialect.mayBeJava() && dialect != Dialect.PLAIN) {
+            return 0;
+        }
+        return switch (history) {
+            case NOT_READ, REFUSED -> 0;
+            case LATEST, POLLED -> UNLISTED_COMMITS;
+            case LONG -> Integer.MAX_VALUE;
+        };
     }
 
     /** Iceberg Java and PyIceberg travel in time by the snapshot log. */

@@ -30,7 +30,7 @@ public enum Dialect {
     UNKNOWN,
     /** It said that it reads any valid table rightly. */
     PLAIN,
-    /** PyIceberg said that, perhaps for another reader around it. It is refused nothing, but gets copies where they are affordable. */
+    /** PyIceberg said that, perhaps for another reader around it. It plans by itself, from manifests that guard it. */
     PLAIN_PYICEBERG,
     /** Skips row groups by rules of its own, and one of its readers knows no name mapping. */
     JAVA,
@@ -50,6 +50,11 @@ public enum Dialect {
     /** Such a client must let the server plan even if it has manifests, since some of its faults depend on the query. */
     public boolean mayBePython() {
         return isPython() || this == UNKNOWN;
+    }
+
+    /** It said so, or its release may be one that knows no plans. */
+    boolean mayScanByManifestsInPython() {
+        return this == PLAIN_PYICEBERG || this == PYICEBERG;
     }
 
     public boolean mayBeJava() {
@@ -75,8 +80,10 @@ public enum Dialect {
             return request;
         }
         ObjectNode understood = sent.deepCopy();
+        new Terms(request.path("use-snapshot-schema").asBoolean() ? schemas.stored() : schemas.today())
+                .simplifyIn(understood.get("filter"));
         if (mayBeJava()) {
-            understood.get("filter").findParents("term").stream()
+            PlanRequest.onColumnsIn(understood.get("filter"))
                     .filter(predicate ->
                             schemas.meansOnlyFloats(predicate.get("term").asText()))
                     .forEach(Dialect::spellFloatsExactly);
@@ -151,7 +158,8 @@ public enum Dialect {
     /** Arrow takes a row group with the bounds -0 and 0 for one of only -0, and tells the two apart in a list. */
     boolean skipsZerosFor(ClientSchemas schemas, JsonNode filter) {
         return mayBePython()
-                && filter.findParents("values").stream()
+                && PlanRequest.onColumnsIn(filter)
+                        .filter(predicate -> predicate.has("values"))
                         .filter(list -> PlanRequest.literalsOf(list).anyMatch(literal -> literal.asDouble(1) == 0))
                         .flatMap(list -> schemas.meaningsOf(list.path("term").asText()))
                         .anyMatch(field -> SourceFilter.isFloating(field.type()));
@@ -161,7 +169,7 @@ public enum Dialect {
     boolean skipsNaNFor(ClientSchemas schemas, JsonNode filter) {
         return mayBePython()
                 && filter.findValues("child").stream()
-                        .flatMap(negated -> negated.findParents("term").stream())
+                        .flatMap(PlanRequest::onColumnsIn)
                         .filter(PlanRequest::isBound)
                         .flatMap(bound -> schemas.meaningsOf(bound.path("term").asText()))
                         .anyMatch(field -> SourceFilter.isFloating(field.type()));
@@ -185,7 +193,10 @@ public enum Dialect {
                 + (isPython() ? "PyIceberg: it" : "a client that sends no X-Client-Version: PyIceberg")
                 + " would misread " + column.name() + "=" + text + ", which is only in the path of " + location + ". "
                 + (losesInAPlan(column, value)
-                        ? "Leave that column out, or set the catalog option warehouse to plain for a client that reads it rightly."
+                        ? "Leave that column out, or "
+                                + (isPython()
+                                        ? "read it by a lookup or a scan of Tidemark's own."
+                                        : "set the catalog option warehouse to plain for a client that reads it rightly.")
                         : "Add " + column.name() + " to selected_fields, since the filter uses it.");
     }
 

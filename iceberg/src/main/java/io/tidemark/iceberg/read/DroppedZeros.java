@@ -22,6 +22,9 @@ import org.roaringbitmap.RoaringBitmap;
  * plan gets a {@link FlinkStop} instead.
  */
 record DroppedZeros(Storage context, Dialect dialect, JsonNode request) {
+    static final String ADVICE =
+            "the column holds -0.0, which Flink would miss. Write ABS(x) = 0 for x = 0, and ABS(x) = x for x >= 0.";
+
     /** The planned files that may hold -0.0 in one column, and the test of whether one has it in a live row. */
     record Search<T>(List<T> files, ToLongFunction<T> rows, Predicate<T> holds) {}
 
@@ -55,9 +58,7 @@ record DroppedZeros(Storage context, Dialect dialect, JsonNode request) {
                     stop = new FlinkStop(column.name());
                 }
             } else if (found.getAsBoolean()) {
-                throw ErrorCode.INVALID.error(
-                        "Cannot plan a comparison of " + column.name()
-                                + " with 0: the column holds -0.0, which Flink would miss. Write ABS(x) = 0 for x = 0, and ABS(x) = x for x >= 0.");
+                throw ErrorCode.INVALID.error("Cannot plan a comparison of " + column.name() + " with 0: " + ADVICE);
             }
         }
         return stop;

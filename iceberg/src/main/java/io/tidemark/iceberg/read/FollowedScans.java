@@ -28,7 +28,6 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -85,12 +84,21 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
         return HiddenPartitions.specWithNoFields(metadata);
     }
 
-    /** Only PyIceberg is sure to have a name mapping. */
     @Override
-    public Optional<String> uuidFor(Dialect dialect) {
-        return Optional.of(Objects.requireNonNullElse(metadata.uuid(), ""))
-                .filter(_ ->
-                        dialect.isPython() && IndexedSnapshot.reachesOurFiles(planning.context(), state, metadata));
+    public String uuid() {
+        return Objects.requireNonNullElse(metadata.uuid(), "");
+    }
+
+    @Override
+    public long currentSnapshotId() {
+        return metadata.currentSnapshot() == null
+                ? -1
+                : metadata.currentSnapshot().snapshotId();
+    }
+
+    @Override
+    public boolean mayNameOurFiles() {
+        return planning.rowFiles() != null && IndexedSnapshot.reachesOurFiles(planning.context(), state, metadata);
     }
 
     @Override
@@ -98,11 +106,7 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
         refuseLineage(request);
         ObjectNode token = request.isObject() ? request.deepCopy() : Json.object();
         if (!request.hasNonNull("snapshot-id")) {
-            long loaded = request.path(ScanPlanner.LOADED_SNAPSHOT)
-                    .asLong(
-                            metadata.currentSnapshot() == null
-                                    ? -1
-                                    : metadata.currentSnapshot().snapshotId());
+            long loaded = request.path(ScanPlanner.LOADED_SNAPSHOT).asLong(currentSnapshotId());
             if (loaded == -1) {
                 return Whole.EMPTY;
             }
@@ -115,10 +119,7 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
     private void refuseLineage(JsonNode request) {
         String column = MetadataColumns.LAST_UPDATED_SEQUENCE_NUMBER.name();
         if (FollowedTable.hasRowLineage(metadata)
-                && Stream.concat(
-                                request.path("select").valueStream(),
-                                request.path("filter").findValues("term").stream())
-                        .anyMatch(name -> name.asText().equalsIgnoreCase(column))) {
+                && new PlanRequest(request).names().anyMatch(column::equalsIgnoreCase)) {
             throw ErrorCode.INVALID.error(
                     "Cannot plan a scan of " + column + " on the server: the client would read it as"
                             + " null. Read it through a catalog with warehouse=manifests, or from the source.");
@@ -250,7 +251,12 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
                                 server,
                                 state,
                                 new IndexedSnapshot.Query(
-                                        request, snapshotId, scan.schema(), filter, meant.certain(sent)))
+                                        request,
+                                        snapshotId,
+                                        scan.schema(),
+                                        schemasOfClient(request, snapshotId),
+                                        filter,
+                                        meant.certain(sent)))
                         .orElse(null)
                 : null;
         TableScan narrow = Optional.ofNullable(indexed)
@@ -326,7 +332,7 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
 
     /**
      * With a snapshot it may be from Spark, whose releases before 4.1 name none and must not be refused either. But Java
-     * folds a {@link FlinkStop} away in a partition of its column, where only a refusal helps.
+     * folds the condition of a {@link FlinkStop} away in a partition of its column, where only a refusal helps.
      */
     private JsonNode forZeros(JsonNode request) {
         boolean folded = metadata.specs().stream()

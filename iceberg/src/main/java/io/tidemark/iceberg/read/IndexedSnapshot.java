@@ -53,16 +53,7 @@ final class IndexedSnapshot {
             org.apache.iceberg.Schema names,
             List<org.apache.iceberg.Schema> theirs,
             Expression filter,
-            Expression certain) {
-        Query(
-                JsonNode request,
-                long snapshotId,
-                org.apache.iceberg.Schema names,
-                Expression filter,
-                Expression certain) {
-            this(request, snapshotId, names, List.of(names), filter, certain);
-        }
-    }
+            Expression certain) {}
 
     /** A file of matching rows, as a plan names it and as it is read here. */
     record Copy(DataFile file, ParquetSource source) {}

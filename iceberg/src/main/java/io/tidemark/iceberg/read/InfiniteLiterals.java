@@ -19,7 +19,9 @@ record InfiniteLiterals(ClientSchemas schemas) {
     }
 
     private JsonNode inPredicate(ObjectNode predicate, boolean negated) {
-        String name = predicate.get("term").asText();
+        if (!(predicate.get("term").textValue() instanceof String name)) {
+            return predicate;
+        }
         if (PlanRequest.literalsOf(predicate).anyMatch(JsonNode::isNull)) {
             // The sign is lost. PyIceberg tests each row with its own copy of the filter, so this need only exclude
             // none.

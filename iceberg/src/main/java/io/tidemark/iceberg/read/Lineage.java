@@ -39,9 +39,6 @@ final class Lineage {
     /** Tells the id of an overwrite's mark, or of a compaction's resting place, from that of its barrier. */
     private static final long MARK_BIT = 1L << 61;
 
-    /** For a session that has asked for no changelog yet. Each adds about 300 bytes to a load. */
-    private static final int MOST_UNLISTED_COMMITS = 1_000;
-
     private final TableState state;
     private final MetadataFolder folder;
     private final boolean barriers;
@@ -58,9 +55,7 @@ final class Lineage {
         this.state = state;
         this.folder = folder;
         this.barriers = audience.readsIncrementally();
-        boolean changelogs =
-                barriers && audience.dialect().mayBeJava() && audience.history() != Audience.History.REFUSED;
-        this.unlistedCommits = audience.ofChangelog() ? Long.MAX_VALUE : changelogs ? MOST_UNLISTED_COMMITS : 0;
+        this.unlistedCommits = audience.unlistedCommits();
         this.restingPlaces = audience.history() == Audience.History.LONG && audience.readsAddedFiles(state);
     }
 

@@ -16,6 +16,7 @@ import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -33,7 +34,7 @@ import java.util.stream.Stream;
 final class ManifestLists {
     private static final String NO_MANIFESTS = "no-manifests-here--set-the-catalog-option-warehouse-to-manifests.avro";
     private static final String NO_ADDED = "no-manifests-here--set-the-catalog-option-warehouse-to-streams.avro";
-    private static final String MISREAD = "some-files-would-be-misread--run-tidemark-compact--purge.avro";
+    static final String MISREAD = "some-files-would-be-misread--run-tidemark-compact--purge.avro";
     private static final String MISREAD_FOR_GOOD =
             "this-snapshot-has-files-that-would-be-misread--read-the-current-one-and-start-streams-after-that.avro";
     private static final String WHOLE = "files";
@@ -48,12 +49,11 @@ final class ManifestLists {
      * What the lists of one load have in common.
      *
      * @param rewritten the files that readers would misread, and that only earlier snapshots still have
-     * @param substituted see {@link Substitutes}
      */
     record Load(
             Audience audience,
             boolean deletes,
-            List<DataFile> substituted,
+            Substitutes.ForManifests substitutes,
             List<DataFile> rewritten,
             ListCheck.Listing listing) {
         static Load of(Storage context, TableState state, Audience audience) {
@@ -132,7 +132,20 @@ final class ManifestLists {
                 .filter(file -> file.visibleAt(snapshot.instant()))
                 .findFirst()
                 .map(file -> partial("unsound-" + file.id(), HandedFiles.manifestNameFor(file), unsound, own))
+                .or(() -> whyMisleading()
+                        .map(why -> partial("misleading-" + Integer.toHexString(why.hashCode()), why, unsound, own)))
                 .orElseGet(() -> list(nameOf(WHOLE, own), own, this::allFiles));
+    }
+
+    /** Streams go on, since they apply no filter, and open only the manifests of added files. */
+    private Optional<String> whyMisleading() {
+        return load.substitutes.misleading().stream()
+                .filter(group -> group.files().stream().anyMatch(file -> file.visibleAt(snapshot.instant())))
+                .findFirst()
+                .map(group -> group.files().stream()
+                                .anyMatch(file -> file.visibleAt(table.state().instant()))
+                        ? group.reason()
+                        : MISREAD_FOR_GOOD);
     }
 
     /** Also the files that Iceberg readers would misread. Only an export that copies them may get this list. */
@@ -222,7 +235,9 @@ final class ManifestLists {
     }
 
     private Set<Long> idsOfCopies(List<DataFile> own) {
-        return Stream.concat(load.substituted.stream().filter(file -> file.visibleAt(snapshot.instant())), own.stream())
+        return Stream.concat(
+                        load.substitutes.copied().stream().filter(file -> file.visibleAt(snapshot.instant())),
+                        own.stream())
                 .map(DataFile::id)
                 .collect(Collectors.toCollection(TreeSet::new));
     }

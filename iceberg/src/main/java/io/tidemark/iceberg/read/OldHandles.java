@@ -3,74 +3,161 @@ package io.tidemark.iceberg.read;
 import static io.tidemark.format.parquet.write.StoredTypes.NO_FIELD_ID;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidemark.core.CacheKey;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.Storage;
-import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
-import io.tidemark.iceberg.metadata.IcebergView;
+import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.MetadataFolder;
-import io.tidemark.timeline.log.Catalog;
-import io.tidemark.timeline.state.TableState;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.PartitionSpec;
 
 /**
- * PyIceberg's request for a plan names neither a snapshot nor the table's id. So its handle of a dropped table would read
- * the next table of that name, under the old columns. Such a table's plans therefore begin with a file of no rows, whose one
- * column has no field id and a name that only this table's mapping knows. Another such file stops a handle that would read a later one's snapshot.
+ * A request for a plan need name neither a snapshot nor the table's id, so all handles of a session send the same one. Where
+ * they may mean different things, the plan has a file of no rows, which only a handle with the planned rows can read.
+ *
+ * <p>For PyIceberg its columns have no field ids, and names that only such a handle's mapping knows. Polars uses nothing by
+ * which two handles differ, so it is stopped through each of them. For Java the file has a spec that only the planned table has.
  */
-record OldHandles(Storage context, TableState state) {
-    private record HadForerunner(TablePaths origin) implements CacheKey {}
+public final class OldHandles {
+    private static final String DOUBTED_WRITE = "doubted-write-id";
+    private static final String REMADE = "table-was-made-again";
 
-    /** Empty if every handle that can have sent the request has the planned rows. */
-    List<org.apache.iceberg.DataFile> stopsFor(Planning planning, JsonNode request, String tableUuid) {
-        List<org.apache.iceberg.DataFile> stops = new ArrayList<>();
-        if (!planning.dialect().mayBePython() || request.hasNonNull("snapshot-id")) {
-            return stops;
-        }
-        if (hadForerunner()) {
-            // It sorts after the folders of hours, so it lasts as long as the table.
-            stops.add(stop(state.paths().iceberg(), PythonMetadata.identityOf(tableUuid)));
-        }
-        if (request.get(ScanPlanner.DOUBTED_WRITE) instanceof JsonNode write
-                && planning.dialect().isPython()
-                && (state.following() == null || planning.rowFiles() != null)) {
-            stops.add(stop(
-                    state.paths().iceberg(context.scheduler().nowMillis()), PythonMetadata.markOf(write.asLong())));
-        }
-        return stops;
+    private static final String TO_POLARS = "this handle may be out of date, so pass"
+            + " snapshot_id=table.current_snapshot().snapshot_id to scan_iceberg, or use a new catalog object";
+
+    private final Planning planning;
+    private final ScanSource table;
+
+    OldHandles(Planning planning, ScanSource table) {
+        this.planning = planning;
+        this.table = table;
     }
 
-    private org.apache.iceberg.DataFile stop(String folder, String name) {
-        IcebergView noColumns = new IcebergView(new Schema(List.of(), List.of()), Map.of());
-        return new MetadataFolder(context.store(), context.cache(), folder, noColumns)
-                .emptyFile(name, List.of(new Column(NO_FIELD_ID, name, Type.Primitive.LONG, false)));
+    /** Lets a Java client's handle pass the plans of a session that has also loaded an earlier table of its name. */
+    public static JsonNode marked(JsonNode metadata) {
+        ObjectNode marked = metadata.deepCopy();
+        marked.withArray("partition-specs")
+                .addObject()
+                .put("spec-id", specOf(metadata.path("table-uuid").asText()))
+                .putArray("fields");
+        return marked;
     }
 
-    /** Polars knows no name mapping, and so passes that file. Only a column that it names can give its handle away. */
-    void refuseOtherColumns(Dialect dialect, JsonNode request, ClientSchemas schemas) {
-        new PlanRequest(request)
-                .names()
-                .filter(name ->
-                        dialect.isPython() && schemas.meaningsOf(name).findAny().isEmpty() && hadForerunner())
-                .forEach(name -> {
-                    throw ErrorCode.INVALID.error("Cannot plan a scan of table '" + state.name()
-                            + "': it has no column '" + name + "' since it was made again. Load it again.");
-                });
+    /** Far above a table's own ids, and below that of {@link HiddenPartitions}. */
+    private static int specOf(String tableUuid) {
+        return (1 << 30) + (tableUuid.hashCode() >>> 3);
     }
 
-    private boolean hadForerunner() {
-        return context.cache()
-                .get(
-                        new HadForerunner(state.paths()),
-                        () -> new Catalog(context.store())
-                                .latest(state.name())
-                                .filter(entry -> entry.generation() == 0)
-                                .isEmpty(),
-                        _ -> 0);
+    /** Notes in a request that its session may have a handle whose last write is another. */
+    public static void doubtWrite(ObjectNode request, long lastWriteId) {
+        request.put(DOUBTED_WRITE, lastWriteId);
+    }
+
+    /** Notes in a request that its session has loaded an earlier table of this name. */
+    public static void doubtTable(ObjectNode request) {
+        request.put(REMADE, true);
+    }
+
+    /** What each page of this request's plan must know. Throws if old handles cannot be stopped otherwise. */
+    ObjectNode doubtsOf(JsonNode request) {
+        Dialect dialect = planning.dialect();
+        ObjectNode doubts = Json.object();
+        if (request.hasNonNull("snapshot-id")) {
+            return doubts;
+        }
+        if (dialect == Dialect.JAVA) {
+            if (request.has(REMADE)) {
+                doubtTable(doubts);
+            }
+        } else if (request.has(DOUBTED_WRITE)) {
+            doubtWrite(doubts, request.get(DOUBTED_WRITE).asLong());
+        } else if (dialect.isPython() && !request.has(ScanPlanner.LOADED_SNAPSHOT)) {
+            // Its cookies were lost, so it may have loaded anything.
+            doubtWrite(doubts, table.currentSnapshotId());
+        }
+        if (!doubts.isEmpty() && (dialect == Dialect.UNKNOWN || !table.mayNameOurFiles())) {
+            throw ErrorCode.INVALID.error("Cannot plan a scan of table '"
+                    + table.state().name()
+                    + "' that names no snapshot: this catalog object may have loaded the table in several states, and the"
+                    + " request does not say which is meant. Pass snapshot_id=table.current_snapshot().snapshot_id, or"
+                    + " use a new catalog object.");
+        }
+        return doubts;
+    }
+
+    static ObjectNode doubtsIn(ObjectNode token) {
+        return token.deepCopy().retain(DOUBTED_WRITE, REMADE);
+    }
+
+    /** At both ends of the page, since a reader of the first or the last few rows opens no other files. */
+    void addStops(ObjectNode page, JsonNode doubts) {
+        stopFor(page, doubts)
+                .ifPresent(stop ->
+                        page.withArray("file-scan-tasks").insert(0, stop).add(stop));
+    }
+
+    private Optional<ObjectNode> stopFor(ObjectNode page, JsonNode doubts) {
+        if (doubts.has(REMADE)) {
+            List<Column> columns = table.state().schema().columns();
+            DataFile file = folder().emptyFile("handle-" + MetadataFolder.digestOf(columns), columns);
+            ObjectNode task = taskOf(file);
+            task.withObjectProperty("data-file").put("spec-id", specOf(table.uuid()));
+            return Optional.of(task);
+        }
+        return Optional.ofNullable(doubts.get(DOUBTED_WRITE)).map(write -> forPython(page, write.asLong()));
+    }
+
+    private ObjectNode forPython(ObjectNode page, long lastWriteId) {
+        String mark = PythonMetadata.markOf(lastWriteId);
+        List<Column> marks = Stream.of(PythonMetadata.identityOf(table.uuid()), mark)
+                .map(name -> column(name, Type.Primitive.LONG))
+                .toList();
+        ObjectNode task = taskOf(folder().emptyFile("handle-" + lastWriteId, marks));
+        // Polars skips a file that is said to have no rows.
+        task.withObjectProperty("data-file").put("record-count", 1);
+        task.putArray("delete-file-references")
+                .add(page.withArray("delete-files").size());
+        page.withArray("delete-files").add(againstPolars());
+        return task;
+    }
+
+    /** PyIceberg finds no rows in it. Polars fails on the type of its positions, and shows that type. */
+    private JsonNode againstPolars() {
+        DataFile file = folder().emptyFile(
+                        "not-for-polars",
+                        List.of(
+                                column("file_path", Type.Primitive.STRING),
+                                column("pos", new Type.Struct(List.of(column(TO_POLARS, Type.Primitive.LONG))))));
+        PartitionSpec none = PartitionSpec.unpartitioned();
+        JsonNode json = planning.dialect()
+                .toJson(
+                        FileMetadata.deleteFileBuilder(none)
+                                .ofPositionDeletes()
+                                .withPath(file.location())
+                                .withFileSizeInBytes(file.fileSizeInBytes())
+                                .withRecordCount(0)
+                                .build(),
+                        none);
+        // Polars would count rows by the plan alone, unless the sum of the deleted ones is negative.
+        return ScanPlanner.withNoPartition(table, json).put("record-count", -(1L << 60));
+    }
+
+    /** PyIceberg's count opens a file only if its task has a filter. */
+    private ObjectNode taskOf(DataFile stop) {
+        JsonNode file = planning.dialect().toJson(stop, PartitionSpec.unpartitioned());
+        return Json.object().put("residual-filter", false).set("data-file", ScanPlanner.withNoPartition(table, file));
+    }
+
+    private MetadataFolder folder() {
+        return planning.folderOfStops(table.state());
+    }
+
+    private static Column column(String name, Type type) {
+        return new Column(NO_FIELD_ID, name, type, false);
     }
 }

@@ -65,8 +65,18 @@ record OwnScans(Planning planning, CatalogTable table) implements ScanSource {
     }
 
     @Override
-    public Optional<String> uuidFor(Dialect dialect) {
-        return Optional.of(ServedProperties.uuidOf(state().id()));
+    public String uuid() {
+        return ServedProperties.uuidOf(state().id());
+    }
+
+    @Override
+    public long currentSnapshotId() {
+        return table.current().map(Snapshot::id).orElse(-1L);
+    }
+
+    @Override
+    public boolean mayNameOurFiles() {
+        return true;
     }
 
     @Override

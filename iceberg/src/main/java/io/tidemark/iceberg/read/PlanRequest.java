@@ -68,7 +68,7 @@ record PlanRequest(JsonNode json) {
     }
 
     boolean filtersOn(String column) {
-        return operationsOn(column).findAny().isPresent();
+        return namesIn(filter()).anyMatch(column::equalsIgnoreCase);
     }
 
     boolean hasRangeOn(Column column) {
@@ -87,11 +87,23 @@ record PlanRequest(JsonNode json) {
     }
 
     static Stream<String> namesIn(JsonNode filter) {
-        return filter.findValues("term").stream().map(term -> (term.isObject() ? term.path("term") : term).asText());
+        return filter.findParents("term").stream().map(PlanRequest::nameIn);
+    }
+
+    /** The column that a predicate tests, perhaps through a transform. */
+    private static String nameIn(JsonNode predicate) {
+        JsonNode term = predicate.path("term");
+        return (term.isObject() ? term.path("term") : term).asText();
+    }
+
+    /** The predicates that test a column's own values, and no transform of them. */
+    static Stream<JsonNode> onColumnsIn(JsonNode filter) {
+        return filter.findParents("term").stream()
+                .filter(predicate -> predicate.get("term").isTextual());
     }
 
     private Stream<String> operationsOn(String column) {
-        return json.path("filter").findParents("term").stream()
+        return onColumnsIn(filter())
                 .filter(predicate -> predicate.get("term").asText().equalsIgnoreCase(column))
                 .map(predicate -> predicate.path("type").asText());
     }

@@ -1,5 +1,7 @@
 package io.tidemark.iceberg.read;
 
+import io.tidemark.engine.Storage;
+import io.tidemark.engine.plan.OddValues;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.iceberg.metadata.IcebergView;
 import io.tidemark.iceberg.metadata.MetadataFolder;
@@ -17,7 +19,8 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param quirks those of the files that are handed out
  */
-record PythonGuards(Dialect dialect, IcebergView view, MetadataFolder folder, Map<ParquetSource, String> quirks) {
+record PythonGuards(
+        Storage context, Dialect dialect, IcebergView view, MetadataFolder folder, Map<ParquetSource, String> quirks) {
     private static final String LOST_VALUE =
             "pyiceberg-would-take-a-zero-false-or-empty-value-in-a-path-for-null--other-clients-can-set-warehouse-to-plain.parquet";
 
@@ -27,11 +30,18 @@ record PythonGuards(Dialect dialect, IcebergView view, MetadataFolder folder, Ma
         }
         ParquetSource source = file.source().source();
         if (file.deletes() == null
-                && quirks.get(source) instanceof String quirk
-                && HiddenNaN.misleadsOnlyFilters(source, quirk)) {
+                && ((quirks.get(source) instanceof String quirk && HiddenNaN.misleadsOnlyFilters(source, quirk))
+                        || (dialect.mayScanByManifestsInPython() && mayMisleadArrow(source)))) {
             return Optional.of(againstStatistics(file, folder));
         }
         return Optional.empty();
+    }
+
+    /** As {@link Dialect#skipsZerosFor} and {@link Dialect#skipsNaNFor} say, for any filter. */
+    private boolean mayMisleadArrow(ParquetSource source) {
+        return OddValues.floatingColumnsOf(view.schema()).stream()
+                .anyMatch(column ->
+                        OddValues.isForeign(source) || new OddValues(context).hasGroupOfZeros(source, column));
     }
 
     /** It uses no statistics of a file that has deletes, and this position is past the last row. */

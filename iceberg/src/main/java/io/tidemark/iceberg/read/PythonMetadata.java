@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.TableProperties;
 
@@ -21,12 +22,8 @@ public final class PythonMetadata {
     private PythonMetadata() {}
 
     static ObjectNode addedTo(ObjectNode metadata, Dialect dialect) {
-        // Java reads files with no field ids otherwise once a table has any mapping.
-        if (dialect.isPython()
-                || (dialect.mayBePython() && metadata.path("properties").has(TableProperties.DEFAULT_NAME_MAPPING))) {
-            addIdentity(metadata);
-        }
         if (dialect.isPython()) {
+            addIdentity(metadata);
             addSchemaWithNoBounds(metadata);
         }
         return metadata;
@@ -63,11 +60,15 @@ public final class PythonMetadata {
         ObjectNode properties = metadata.withObjectProperty("properties");
         if (Json.parse(properties.path(TableProperties.DEFAULT_NAME_MAPPING).asText("[]"))
                 instanceof ArrayNode mapping) {
-            mapping.addObject()
+            ArrayNode names = mapping.addObject()
                     .put("field-id", NO_COLUMN)
                     .putArray("names")
-                    .add(identityOf(metadata.path("table-uuid").asText()))
-                    .add(markOf(lastWriteIn(metadata)));
+                    .add(identityOf(metadata.path("table-uuid").asText()));
+            LongStream.of(
+                            lastWriteIn(metadata),
+                            metadata.path("current-snapshot-id").asLong(-1))
+                    .distinct()
+                    .forEach(id -> names.add(markOf(id)));
             properties.put(TableProperties.DEFAULT_NAME_MAPPING, mapping.toString());
         }
     }

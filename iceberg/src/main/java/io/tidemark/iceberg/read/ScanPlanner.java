@@ -12,7 +12,9 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.PartitionSpec;
 
@@ -20,8 +22,6 @@ import org.apache.iceberg.PartitionSpec;
 public final class ScanPlanner {
     /** In a request that names no snapshot, the one that its client has loaded, or -1 for an empty table. */
     public static final String LOADED_SNAPSHOT = "loaded-snapshot-id";
-    /** The last write of that snapshot, if the request may be from a handle with other rows. */
-    public static final String DOUBTED_WRITE = "doubted-write-id";
 
     private static final List<String> INCREMENTAL = List.of("start-snapshot-id", "end-snapshot-id");
     private static final int FILTER_BYTES_PER_PAGE = 2 << 20;
@@ -47,20 +47,11 @@ public final class ScanPlanner {
         if (INCREMENTAL.stream().anyMatch(request::hasNonNull)) {
             throw ErrorCode.INVALID.error("Cannot plan an incremental scan on the server. Read it from the manifests.");
         }
-        OldHandles oldHandles = new OldHandles(planning.context(), table.state());
-        oldHandles.refuseOtherColumns(dialect, sent, table.namesIn(sent));
-        ObjectNode reply = Json.object()
+        ObjectNode doubts = new OldHandles(planning, table).doubtsOf(request);
+        return Json.object()
                 .put("status", "completed")
                 .put("plan-id", planning.context().scheduler().uniqueName())
-                .setAll(pageOrTokens(table, table.plan(request), request));
-        table.uuidFor(dialect).stream()
-                .flatMap(uuid -> oldHandles.stopsFor(planning, request, uuid).reversed().stream())
-                .forEach(stop -> reply.withArray("file-scan-tasks")
-                        .insertObject(0)
-                        // A count opens a file only if its task has a filter.
-                        .put("residual-filter", false)
-                        .set("data-file", withNoPartition(table, dialect.toJson(stop, PartitionSpec.unpartitioned()))));
-        return reply;
+                .setAll(pageOrTokens(table, table.plan(request), request, doubts));
     }
 
     ObjectNode fetch(ScanSource table, JsonNode request) {
@@ -69,18 +60,20 @@ public final class ScanPlanner {
             throw ErrorCode.EXPIRED.error(
                     "Cannot finish the plan: it is of another table, or has expired. Scan again.");
         }
-        return pageOrTokens(table, table.resume(token), token);
+        return pageOrTokens(table, table.resume(token), token, OldHandles.doubtsIn(token));
     }
 
     /** Each task and each token repeats the filter. So with a long one a reply has few, and a token leads to further tokens. */
-    private ObjectNode pageOrTokens(ScanSource table, Part plan, JsonNode request) {
+    private ObjectNode pageOrTokens(ScanSource table, Part plan, JsonNode request, ObjectNode doubts) {
         int copies = Math.max(
                 2,
                 FILTER_BYTES_PER_PAGE
                         / new PlanRequest(request).filter().toString().length());
         int most = Math.min(copies, table.pageFiles());
         if (plan.size() <= most) {
-            return render(table, plan.page(), table.namesIn(request));
+            ObjectNode page = render(table, plan.page(), table.namesIn(request));
+            new OldHandles(planning, table).addStops(page, doubts);
+            return page;
         }
         ObjectNode reply = Json.object();
         reply.putArray("file-scan-tasks");
@@ -90,6 +83,7 @@ public final class ScanPlanner {
             reply.withArray("plan-tasks")
                     .add(plan.token(part, parts)
                             .put("table", table.state().id())
+                            .setAll(doubts)
                             .toString());
         }
         return reply;
@@ -100,12 +94,19 @@ public final class ScanPlanner {
         ArrayNode tasks = reply.putArray("file-scan-tasks");
         Map<JsonNode, JsonNode> residuals = new IdentityHashMap<>();
         Map<String, Integer> deleteNumbers = new HashMap<>();
+        Optional<DataFile> stop = page.stop().column() != null && table.mayNameOurFiles()
+                ? FlinkStop.fileIn(planning.folderOfStops(table.state()), names)
+                : Optional.empty();
+        stop.ifPresent(file -> tasks.addObject()
+                .put("residual-filter", true)
+                .set("data-file", withNoPartition(table, dialect.toJson(file, PartitionSpec.unpartitioned()))));
+        FlinkStop inFilters = stop.isPresent() ? FlinkStop.NONE : page.stop();
         for (Task task : page.tasks()) {
             ObjectNode json = tasks.addObject().set("data-file", toJson(table, page, task.file()));
             // Java applies only what it is sent back. Its values go as they came, since clients spell values
             // differently.
             JsonNode residual = residuals.computeIfAbsent(
-                    task.filter(), filter -> page.stop().addTo(dialect.residual(names, filter)));
+                    task.filter(), filter -> inFilters.addTo(dialect.residual(names, filter)));
             json.set(
                     "residual-filter",
                     PartitionZeros.matchedIn(
@@ -128,8 +129,8 @@ public final class ScanPlanner {
         return page.hidden().test(file) ? withNoPartition(table, json) : json;
     }
 
-    private static JsonNode withNoPartition(ScanSource table, JsonNode file) {
+    static ObjectNode withNoPartition(ScanSource table, JsonNode file) {
         ((ObjectNode) file).put("spec-id", table.specWithNoFields()).putArray("partition");
-        return file;
+        return (ObjectNode) file;
     }
 }

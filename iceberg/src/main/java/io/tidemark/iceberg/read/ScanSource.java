@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.iceberg.ContentFile;
@@ -63,8 +62,13 @@ interface ScanSource {
 
     int specWithNoFields();
 
-    /** The one that its metadata has, unless the client may be unable to read a file of ours. */
-    Optional<String> uuidFor(Dialect dialect);
+    String uuid();
+
+    /** It is -1 for an empty table. */
+    long currentSnapshotId();
+
+    /** Whether the client can be expected to read a file in our store. */
+    boolean mayNameOurFiles();
 
     Part plan(JsonNode request);
 

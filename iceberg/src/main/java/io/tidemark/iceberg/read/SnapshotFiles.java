@@ -299,19 +299,28 @@ final class SnapshotFiles {
     private List<Manifest.Stored> writeManifests(List<DataFile> block, Map<Long, RoaringBitmap> dead) {
         List<Manifest.Entry> added = new ArrayList<>();
         List<Manifest.Entry> existing = new ArrayList<>();
-        boolean forPython = dialect.mayBePython();
-        PythonGuards guards =
-                forPython ? new PythonGuards(dialect, table.iceberg(), folder, quirksOf(block.stream())) : null;
+        PythonGuards guards = dialect.mayBePython() || dialect == Dialect.PLAIN_PYICEBERG
+                ? new PythonGuards(context, dialect, table.iceberg(), folder, quirksOf(block.stream()))
+                : null;
         List<Described> described = describe(block, dead);
-        for (Described file :
-                forPython ? context.scheduler().map(described, PARALLEL_WRITES, this::avoidable) : described) {
+        List<Optional<DeleteFile>> guarding = List.of();
+        if (guards != null) {
+            described = context.scheduler().map(described, PARALLEL_WRITES, this::avoidable);
+            guarding = context.scheduler()
+                    .map(
+                            described,
+                            PARALLEL_WRITES,
+                            file -> isCopied(file.source) ? Optional.empty() : guards.of(file));
+        }
+        for (int i = 0; i < described.size(); i++) {
+            Described file = described.get(i);
             long addedAt = file.source.addedAt();
             (addedAt == snapshot.instant() ? added : existing).add(new Manifest.Entry(file.data, addedAt));
             if (file.deletes != null) {
                 existing.add(new Manifest.Entry(file.deletes, addedAt));
             }
-            if (guards != null && !isCopied(file.source)) {
-                guards.of(file).ifPresent(guard -> existing.add(new Manifest.Entry(guard, addedAt)));
+            if (guards != null) {
+                guarding.get(i).ifPresent(guard -> existing.add(new Manifest.Entry(guard, addedAt)));
             }
         }
         return Stream.concat(
@@ -344,6 +353,7 @@ final class SnapshotFiles {
     String guardsName(LongPredicate ids) {
         List<Long> copies = copied.stream().filter(ids::test).sorted().toList();
         return (dialect.takesForNull(0) ? "python-" : dialect.mayBePython() ? "arrow-" : "")
+                + (dialect.mayScanByManifestsInPython() ? "scanning-" : "")
                 + (copies.isEmpty()
                         ? ""
                         : "copies-" + MetadataFolder.digest(copies.toString().getBytes(StandardCharsets.UTF_8)) + "-");

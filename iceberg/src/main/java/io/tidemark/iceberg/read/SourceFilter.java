@@ -106,9 +106,9 @@ record SourceFilter(
 
     private Expression forPartitions(UnboundPredicate<?> predicate) {
         Type type = typeOf(predicate);
-        if (type != null
-                && dialect == Dialect.JAVA
-                && (type.typeId() == TypeID.BINARY || type.typeId() == TypeID.FIXED)) {
+        if (dialect == Dialect.JAVA
+                && find(planned, predicate.ref().name()) instanceof NestedField column
+                && (column.type().typeId() == TypeID.BINARY || column.type().typeId() == TypeID.FIXED)) {
             // Other clients spell bytes otherwise, and test every row themselves.
             return predicate;
         }
@@ -162,7 +162,13 @@ record SourceFilter(
     }
 
     private void refuseIfLeftToPartitions(Stream<NestedField> fields, UnboundPredicate<?> predicate, String why) {
-        if (dialect.filtersByPartitions() && fields.anyMatch(field -> mayBeLeftToPartitions(metadata, field))) {
+        // A condition on a bucket can be left to them too.
+        Predicate<NestedField> left = field -> predicate.term() instanceof UnboundTransform
+                ? metadata.specs().stream()
+                        .noneMatch(spec ->
+                                spec.getFieldsBySourceId(field.fieldId()).isEmpty())
+                : mayBeLeftToPartitions(metadata, field);
+        if (dialect.filtersByPartitions() && fields.anyMatch(left)) {
             throw ErrorCode.INVALID.error("Cannot plan a filter on the partition column "
                     + predicate.ref().name() + ": " + why);
         }

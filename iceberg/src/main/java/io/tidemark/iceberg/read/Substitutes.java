@@ -9,16 +9,19 @@ import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Chooses the files in whose place a client gets {@link FileCopies}, which every reader reads rightly. The client waits for
- * them, so they are few. Beyond that it is refused what it would misread through us, and keeps the faults that it has on any
- * table.
+ * them, so they are few. Beyond that it is refused what it is known to misread.
  */
 record Substitutes(Storage context, TableState state) {
     /** A client waits for no more footers than these. */
@@ -27,28 +30,63 @@ record Substitutes(Storage context, TableState state) {
     private static final int MOST_FILES = 256;
     private static final long MOST_BYTES = 64 << 20;
 
-    /** For manifests, which must be right for any query. */
-    List<DataFile> forManifestsOf(Audience audience) {
+    private static final String TO_JAVA = "iceberg-java-would-misread-some-files-with-no-plan--"
+            + "use-1.11-or-later-and-unset-the-catalog-option-warehouse--or-for-trino-set-it-to-plain.avro";
+    private static final String TO_PYTHON = "pyiceberg-would-miss-values-that-are-only-in-paths--"
+            + "use-release-0.11-or-later-and-unset-the-catalog-option-warehouse.avro";
+
+    /** @param reason the name of a manifest that does not exist */
+    record Misleading(List<DataFile> files, String reason) {}
+
+    /** @param misleading those that have no copy, and that keep a snapshot from being listed */
+    record ForManifests(List<DataFile> copied, List<Misleading> misleading) {}
+
+    /** Manifests must be right for any query. */
+    ForManifests forManifestsOf(Audience audience) {
         Dialect dialect = audience.dialect();
         // Other Java clients scan by a plan, or are engines with a reader of their own.
         boolean javaScans = dialect.mayBeJava() && audience.manifests() == Audience.Manifests.ALWAYS;
-        return Stream.<List<DataFile>>of(
-                        dialect.mayBePython() || dialect == Dialect.PLAIN_PYICEBERG
-                                ? withValuesInPaths(dialect)
-                                : List.of(),
-                        javaScans ? misreadByJava() : List.of(),
-                        dialect == Dialect.PLAIN ? List.of() : withFalseBounds(),
-                        dialect == Dialect.PLAIN
-                                ? List.of()
-                                : withMistypedNulls(state.files().with(FileTrait.WITH_QUIRK)))
-                .flatMap(List::stream)
-                .distinct()
-                .toList();
+        List<List<DataFile>> misreadByJava = javaScans ? misreadByJava() : List.of();
+        // No reader is right that believes such a file. An export has guards of its own.
+        List<DataFile> falselyBounded = audience.equals(Audience.EXPORT) ? List.of() : withFalseBounds();
+        Set<DataFile> copied = new LinkedHashSet<>(ifAffordable(falselyBounded.stream()));
+        misreadByJava.forEach(group -> copied.addAll(ifAffordable(group.stream())));
+        if (dialect.mayBePython() || dialect == Dialect.PLAIN_PYICEBERG) {
+            copied.addAll(withValuesInPaths(dialect));
+        }
+        if (dialect != Dialect.PLAIN) {
+            copied.addAll(withMistypedNulls(state.files().with(FileTrait.WITH_QUIRK)));
+        }
+
+        List<Misleading> misleading = new ArrayList<>();
+        BiConsumer<Stream<DataFile>, String> refuse = (files, reason) -> misleading.add(
+                new Misleading(files.filter(file -> !copied.contains(file)).toList(), reason));
+        // PyIceberg that scans by plans needs manifests only to write, and has PythonGuards for that.
+        if (!dialect.isPython() || audience.plansItself()) {
+            refuse.accept(falselyBounded.stream(), ManifestLists.MISREAD);
+        }
+        if (audience.plansItself() && javaScans) {
+            refuse.accept(
+                    Stream.concat(
+                            misreadByJava.stream().flatMap(List::stream),
+                            state.files().all().filter(Substitutes::isTakenByPosition)),
+                    TO_JAVA);
+        }
+        if (audience.plansItself() && (dialect.isPython() || dialect == Dialect.PLAIN_PYICEBERG)) {
+            refuse.accept(state.files().with(FileTrait.WITH_PATH_VALUES), TO_PYTHON);
+        }
+        return new ForManifests(List.copyOf(copied), misleading);
+    }
+
+    private static boolean isTakenByPosition(DataFile file) {
+        return OddValues.isForeign(file.source()) && file.source().binding().displaced();
     }
 
     /** Whether a Java client that reads manifests would miss or swap values of a file that has no substitute. */
     boolean leaveJavaMisled() {
-        Set<DataFile> copied = Set.copyOf(misreadByJava());
+        Set<DataFile> copied = misreadByJava().stream()
+                .flatMap(group -> ifAffordable(group.stream()).stream())
+                .collect(Collectors.toSet());
         List<ParquetSource> others = state.filesAt(state.instant())
                 .filter(file -> !copied.contains(file))
                 .map(DataFile::source)
@@ -101,7 +139,7 @@ record Substitutes(Storage context, TableState state) {
     }
 
     /** Appended files are judged apart, so that a growing table does not lose the copies of its imports. */
-    private List<DataFile> misreadByJava() {
+    private List<List<DataFile>> misreadByJava() {
         boolean odd = OddValues.canBeIn(state.schema());
         return Stream.of(true, false)
                 .map(imported -> state.files()
@@ -111,7 +149,7 @@ record Substitutes(Storage context, TableState state) {
                                 && (odd || file.source().binding().displaced()))
                         .limit(MOST_JUDGED_FILES)
                         .toList())
-                .flatMap(suspects -> ifAffordable(misreadByJavaAmong(suspects)).stream())
+                .map(suspects -> misreadByJavaAmong(suspects).toList())
                 .toList();
     }
 
@@ -123,9 +161,10 @@ record Substitutes(Storage context, TableState state) {
     }
 
     private List<DataFile> withFalseBounds() {
-        return ifAffordable(state.files()
+        return state.files()
                 .with(FileTrait.WITH_QUIRK)
                 .filter(file ->
-                        HiddenNaN.isOfFalseBounds(file.source().binding().quirk())));
+                        HiddenNaN.isOfFalseBounds(file.source().binding().quirk()))
+                .toList();
     }
 }

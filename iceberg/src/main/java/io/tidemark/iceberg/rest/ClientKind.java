@@ -74,7 +74,8 @@ enum ClientKind {
                 : Map.of("rest-scan-planning-enabled", String.valueOf(plansOnServer()));
     }
 
-    Audience audience(Dialect dialect, Occasion occasion) {
+    /** @param byRelease what it would be if it had named no warehouse */
+    Audience audience(Dialect dialect, Occasion occasion, ClientKind byRelease) {
         Manifests manifests = switch (this) {
             // Trino sends its library's version, and then plans from the manifests of the table that it has opened.
             case PLANNING, FILES, COPIES ->
@@ -91,7 +92,15 @@ enum ClientKind {
         return new Audience(
                 manifests,
                 dialect == Dialect.PYICEBERG_0_11 ? History.NOT_READ : history,
-                this != PLAIN ? dialect : dialect.isPython() ? Dialect.PLAIN_PYICEBERG : Dialect.PLAIN);
+                this != PLAIN ? dialect : dialect.isPython() ? Dialect.PLAIN_PYICEBERG : Dialect.PLAIN,
+                plansItself(dialect, byRelease));
+    }
+
+    /** Whether it is known never to ask for a plan. A client that does not name itself may be any. */
+    boolean plansItself(Dialect dialect, ClientKind byRelease) {
+        return this == PLAIN
+                || (this == STREAMS && !dialect.isPython())
+                || (byRelease == UNKNOWN && dialect != Dialect.UNKNOWN);
     }
 
     static Dialect dialectOf(Map<String, String> headers) {

@@ -18,6 +18,7 @@ import io.tidemark.iceberg.read.CatalogTable;
 import io.tidemark.iceberg.read.Dialect;
 import io.tidemark.iceberg.read.EarlySettling;
 import io.tidemark.iceberg.read.FollowedTable;
+import io.tidemark.iceberg.read.OldHandles;
 import io.tidemark.iceberg.read.Planning;
 import io.tidemark.iceberg.read.ScanPlanner;
 import io.tidemark.iceberg.read.TableLoader;
@@ -60,7 +61,7 @@ public final class IcebergCatalog {
     public static final String MOUNT = "/iceberg";
 
     /** Spark looks for a table of this name before it loads the one whose changelog it wants. */
-    private static final Pattern CHANGELOG = Pattern.compile("(?i)([^;]+)%1F([^/;]+)/tables/changes");
+    private static final Pattern CHANGELOG = Pattern.compile("(?i)(.+)%1F([^/]+)/tables/changes");
 
     private static final long BYTES_PER_BARRIER = 2 << 10;
 
@@ -253,8 +254,9 @@ public final class IcebergCatalog {
         Identifier id = parsed.id();
         Matcher changelog = CHANGELOG.matcher(path);
         if (method.equals("GET") && changelog.matches()) {
-            return Reply.error(noSuchTable(id))
-                    .withCookie(Cookies.beforeChangelog(MOUNT + changelog.group(1) + "/tables/" + changelog.group(2)));
+            CatalogPath.parse(changelog.group(1) + "/tables/" + changelog.group(2))
+                    .ifPresent(table -> refuseEmptyChangelog(table, call));
+            return Reply.error(noSuchTable(id));
         }
         if (!namespaces.exists(id.namespace())) {
             return parsed.table() != null && method.equals("GET")
@@ -289,6 +291,21 @@ public final class IcebergCatalog {
                                 call.visitor)))
                 .orElseGet(() -> unsupported(method, path));
         return reply.withCookies(challenges.spentCookies());
+    }
+
+    /** Spark may take the table from its cache, so this is its only request that is sure to come. */
+    private void refuseEmptyChangelog(CatalogPath path, Call call) {
+        String name = CatalogTable.nameIn(path.id().table());
+        Audience audience =
+                path.warehouse().kind().orElse(call.client).audience(call.dialect, Occasion.OPEN, call.client);
+        if (call.visitor.sees(name)
+                && server.findTable(name)
+                        .filter(table -> table.following() == null && audience.mayMissAChangelogOf(table))
+                        .isPresent()) {
+            throw ErrorCode.INVALID.error("Cannot serve the changelog of " + path.id()
+                    + ": its earlier commits are not listed, so Spark could take it for empty. Set the catalog option"
+                    + " warehouse to streams.");
+        }
     }
 
     /** Clients know these two errors by their text. */
@@ -445,7 +462,13 @@ public final class IcebergCatalog {
 
     private Reply load(String table, Call call, Occasion occasion) {
         Optional<FollowedTable> followed = followed(table);
+        ClientKind byRelease = ClientKind.of(call.headers);
         if (followed.isPresent()) {
+            if (call.dialect.isPython() && call.client.plansItself(call.dialect, byRelease)) {
+                throw ErrorCode.INVALID.error("Cannot hand the manifests of " + call.id + " to PyIceberg: it follows"
+                        + " another table, of whose files PyIceberg and Polars would miss rows. Let the server plan: use"
+                        + " release 0.11 or later, and unset the catalog option warehouse.");
+            }
             ClientKind client = followed.get().isBetterPlannedBy(call.dialect) ? ClientKind.MANIFESTS : call.client;
             return toHandle(
                     call,
@@ -457,15 +480,15 @@ public final class IcebergCatalog {
         if (occasion != Occasion.COMMIT && call.client != ClientKind.WRITER) {
             earlySettling.beforeLoad(table);
         }
-        Audience audience = call.client.audience(call.dialect, occasion);
-        if (occasion != Occasion.COMMIT && Cookies.of(call.headers).announceAChangelog()) {
+        Audience audience = call.client.audience(call.dialect, occasion, byRelease);
+        if (call.client == ClientKind.STREAMS) {
             call.memory.accept(BYTES_PER_BARRIER
                     * CatalogTable.open(server, table).state().snapshots().size());
-            audience = audience.readingAChangelog();
         }
         TableLoader.Loaded loaded = loader.load(server, table, audience);
-        boolean needsPlans = call.client == ClientKind.MANIFESTS
-                && call.dialect == Dialect.JAVA
+        boolean needsPlans = (call.client == ClientKind.MANIFESTS || call.client == ClientKind.UNKNOWN)
+                && call.dialect.mayBeJava()
+                && !audience.plansItself()
                 && occasion == Occasion.OPEN
                 && loader.needsPlans(server, table);
         return marked(loaded, call, occasion, needsPlans ? ClientKind.PLANNING : call.client);
@@ -484,18 +507,25 @@ public final class IcebergCatalog {
 
     private Reply toHandle(
             Call call, Occasion occasion, JsonNode metadata, @Nullable String location, ClientKind client) {
-        Reply reply = loaded(metadata, location, client);
-        return call.dialect.mayBePython() && server.levelOfNewTables() >= LoadedSnapshot.FEATURE_LEVEL
-                ? reply.withCookies(
-                        call.loadedSnapshot().cookiesAfter(metadata, occasion != Occasion.COMMIT, call.tablePath()))
-                : reply;
+        boolean java = call.dialect == Dialect.JAVA;
+        if (java && server.levelOfNewTables() < LoadedSnapshot.LEVEL_FOR_JAVA) {
+            return loaded(metadata, location, client);
+        }
+        LoadedSnapshot earlier = call.loadedSnapshot();
+        // A creation is not sent the cookies of an earlier table of its name.
+        boolean marked = java && (call.id.name().isEmpty() || earlier.isOfSeveralTablesWith(metadata));
+        return loaded(marked ? OldHandles.marked(metadata) : metadata, location, client)
+                .withCookies(earlier.cookiesAfter(metadata, occasion != Occasion.COMMIT, call.tablePath()));
     }
 
     private Reply plan(Call call) {
         JsonNode request = PreferredPredicates.inOlderForm(call.json());
         if (request instanceof ObjectNode fields) {
             call.loadedSnapshot().id().ifPresent(id -> fields.put(ScanPlanner.LOADED_SNAPSHOT, id));
-            call.loadedSnapshot().lastWriteIfInDoubt().ifPresent(id -> fields.put(ScanPlanner.DOUBTED_WRITE, id));
+            call.loadedSnapshot().lastWriteIfInDoubt().ifPresent(id -> OldHandles.doubtWrite(fields, id));
+            if (call.loadedSnapshot().isOfSeveralTables()) {
+                OldHandles.doubtTable(fields);
+            }
         }
         if (followed(call.table()).orElse(null) instanceof FollowedTable followed) {
             return Reply.of(followed.plan(request, planning(call)));

@@ -41,22 +41,22 @@ final class PreferredPredicates {
             }
         } else if (predicate.remove("left") instanceof JsonNode left
                 && predicate.remove("right") instanceof JsonNode right) {
-            boolean mirrored = isReference(right) && MIRRORED.containsKey(type);
+            boolean mirrored = isTerm(right) && MIRRORED.containsKey(type);
             predicate.put("type", mirrored ? MIRRORED.get(type) : type);
             predicate.set("term", termOf(mirrored ? right : left));
             predicate.set("value", valueOf(mirrored ? left : right));
         }
     }
 
-    private static boolean isReference(JsonNode operand) {
-        return operand.path("type").asText().equals("reference");
+    private static boolean isTerm(JsonNode operand) {
+        return Set.of("reference", "transform").contains(operand.path("type").asText());
     }
 
     private static JsonNode termOf(JsonNode operand) {
-        if (!isReference(operand) || !operand.has("name")) {
+        if (!isTerm(operand)) {
             throw unsupported(operand);
         }
-        return operand.get("name");
+        return operand.has("name") ? operand.get("name") : operand;
     }
 
     private static JsonNode valueOf(JsonNode operand) {
@@ -69,6 +69,6 @@ final class PreferredPredicates {
 
     private static TidemarkException unsupported(JsonNode operand) {
         return ErrorCode.INVALID.error("Cannot plan a filter with " + Values.abbreviate(operand.toString())
-                + ": a predicate must compare a column, given by its name, with literals");
+                + ": a predicate must compare a column, or a transform of one, with literals");
     }
 }

@@ -12,17 +12,6 @@ public record Cookies(String header) {
     /** For a client that has none yet, so that its later requests show whether it returns them. */
     public static final String FIRST = PREFIX + "client=1; Path=/";
 
-    private static final String CHANGELOG = PREFIX + "changelog";
-
-    /** For a client that is about to load the table in order to read its changelog. */
-    public static String beforeChangelog(String tablePath) {
-        return CHANGELOG + "=1; Max-Age=600; Path=" + tablePath;
-    }
-
-    public boolean announceAChangelog() {
-        return get(CHANGELOG).isPresent();
-    }
-
     public static Cookies of(Map<String, String> headers) {
         return new Cookies(headers.getOrDefault("cookie", ""));
     }

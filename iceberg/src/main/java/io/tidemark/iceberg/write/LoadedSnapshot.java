@@ -5,23 +5,26 @@ import io.tidemark.iceberg.read.PythonMetadata;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * The newest snapshot of a table that a client's session has loaded, which PyIceberg's plans mean and do not name. It is the
+ * The newest snapshot of a table that a client's session has loaded, which the plans mean that name none. It is the
  * name of a cookie, so that of two replies which cross, the older cannot replace the newer.
  */
 public record LoadedSnapshot(Cookies cookies) {
-    /** A load from an older server would leave the cookie behind its handle. */
-    public static final int FEATURE_LEVEL = 5;
+    /** An older server gives Iceberg Java no such cookie, so its load would leave one behind its handle. */
+    public static final int LEVEL_FOR_JAVA = 6;
 
     private static final String PREFIX = Cookies.PREFIX + "loaded.";
     private static final Pattern FORM = Pattern.compile(Pattern.quote(PREFIX) + "([0-9]{1,18})\\.([0-9a-f]{1,16})");
 
     /** A refresh looks like the load of a second handle. */
     private static final String SEVERAL_HANDLES = Cookies.PREFIX + "handles";
+    /** It has loaded two tables of this name. */
+    private static final String SEVERAL_TABLES = Cookies.PREFIX + "remade";
     /** The table, its last write, and whether a handle may have another. */
     private static final Pattern VALUE = Pattern.compile("([0-9a-f]+)\\.([0-9a-f]{1,16})(\\.mixed)?");
 
@@ -33,8 +36,22 @@ public record LoadedSnapshot(Cookies cookies) {
     /** That snapshot's last write, if the session may also have a handle with other rows. */
     public Optional<Long> lastWriteIfInDoubt() {
         return newest().flatMap(this::valueOf)
-                .filter(value -> value.group(3) != null)
+                .filter(value -> value.group(3) != null || isOfSeveralTables())
                 .map(value -> Long.parseUnsignedLong(value.group(2), 16));
+    }
+
+    /** Whether the session may also have a handle of an earlier table of this name. */
+    public boolean isOfSeveralTables() {
+        return cookies.get(SEVERAL_TABLES).isPresent() || tables().distinct().count() > 1;
+    }
+
+    /** The same, once it has loaded this metadata. */
+    public boolean isOfSeveralTablesWith(JsonNode metadata) {
+        return isOfSeveralTables() || !tables().allMatch(tagOf(Handle.of(metadata))::equals);
+    }
+
+    private Stream<String> tables() {
+        return received().flatMap(name -> valueOf(name).stream()).map(value -> value.group(1));
     }
 
     private Optional<Matcher> newest() {
@@ -56,16 +73,19 @@ public record LoadedSnapshot(Cookies cookies) {
         boolean several = cookies.get(SEVERAL_HANDLES).isPresent() || (mayBeNewHandle && newest().isPresent());
         boolean mixed =
                 several && received().anyMatch(old -> !cookies.get(old.group()).equals(Optional.of(rows)));
-        String name = PREFIX + metadata.path("last-updated-ms").asLong() + "."
+        // An empty table has no time, and its cookie must not replace that of an earlier empty table.
+        long updated = metadata.path("last-updated-ms").asLong();
+        String name = PREFIX + (updated == 0 ? Long.parseLong(tagOf(Handle.of(metadata)), 16) : updated) + "."
                 + Long.toHexString(metadata.path("current-snapshot-id").asLong(-1));
-        return Stream.concat(
-                        Stream.concat(
-                                Stream.of(name + "=" + rows + (mixed ? ".mixed" : "")),
-                                Stream.of(SEVERAL_HANDLES + "=1").filter(_ -> several)),
+        return Stream.of(
+                        Stream.of(name + "=" + rows + (mixed ? ".mixed" : "")),
+                        Stream.of(SEVERAL_HANDLES + "=1").filter(_ -> several),
+                        Stream.of(SEVERAL_TABLES + "=1").filter(_ -> isOfSeveralTablesWith(metadata)),
                         received()
                                 .map(Matcher::group)
                                 .filter(old -> !old.equals(name))
                                 .map(old -> old + "=; Max-Age=0"))
+                .flatMap(Function.identity())
                 .map(cookie -> cookie + "; Path=" + tablePath)
                 .toList();
     }

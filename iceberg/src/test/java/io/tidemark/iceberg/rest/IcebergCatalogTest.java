@@ -32,7 +32,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.TableMetadataParser;
@@ -137,10 +136,11 @@ class IcebergCatalogTest {
     }
 
     @Test
-    void aSessionThatAsksForAChangelogGetsABarrierAsOldAsTheFirstCommit() {
+    void aLongChangelogNeedsALoadWithABarrierAsOldAsTheFirstCommit() {
         List<ColumnDefinition> columns = List.of(new ColumnDefinition("id", "long", false));
+        // With a key, even a stream is listed only the latest snapshots.
         TableState table =
-                server.createTable(new TableDefinition("t", Schemas.create(columns, List.of()), Retention.DEFAULT));
+                server.createTable(new TableDefinition("t", Schemas.create(columns, List.of("id")), Retention.DEFAULT));
         Function<Long, Object> write = id -> {
             String part = new PartWriter(store, scheduler)
                     .write(
@@ -149,26 +149,49 @@ class IcebergCatalogTest {
                             List.<Object[]>of(new Object[] {id}).iterator());
             return server.execute("t", new Commit("rows-" + id, List.of(part), List.of(), false));
         };
+        String java = "Apache Iceberg 1.12.0";
+        String changes = "/namespaces/default%1Ft/tables/changes";
+        assertThat(get("/v1" + changes, Map.of(), java).status()).isEqualTo(404);
         scheduler.map(LongStream.range(0, 1200).boxed().toList(), 32, write::apply);
         long first = server.table("t").snapshots().firstEntry().getValue().timeMillis();
 
-        Reply missing = get("/v1/namespaces/default%1Ft/tables/changes", Map.of(), "");
-        assertThat(missing.status()).isEqualTo(404);
-        String path = "/v1/namespaces/default/tables/t";
-        String cookies = missing.cookies().stream()
-                .filter(cookie -> cookie.endsWith("; Path=/iceberg" + path))
-                .collect(Collectors.joining("; "));
-        Reply loaded = catalog.handle(
-                "GET",
-                path,
-                Map.of("snapshots", "all"),
-                Map.of("x-client-version", "Apache Iceberg 1.12.0", "cookie", cookies),
-                new byte[0],
-                Caller.PRESENT,
-                _ -> {},
-                new Owner(policy));
+        for (String prefix : List.of("/v1", "/v1/manifests", "/v1/plain", "/v1/writers")) {
+            Reply refused = get(prefix + changes, Map.of(), java);
+            assertThat(refused.status()).isEqualTo(400);
+            assertThat(refused.body()).asString().contains("warehouse to streams");
+        }
+        assertThat(get("/v1/streams" + changes, Map.of(), java).status()).isEqualTo(404);
+        Reply loaded = get("/v1/streams/namespaces/default/tables/t", Map.of("snapshots", "all"), java);
         assertThat(jsonOf(loaded).at("/metadata/snapshots/0/timestamp-ms").asLong())
                 .isEqualTo(first);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'term': {'type': 'reference', 'id': 1}, 'value': 1 | 'a'
+            'term': {'type': 'reference', 'term': 'a'}, 'value': 1 | 'a'
+            'left': {'type': 'reference', 'id': 1}, 'right': 1 | 'a'
+            'term': {'type': 'transform', 'transform': 'identity', 'term': 'a'}, 'value': 1 | 'a'
+            'left': 1, 'right': {'type': 'transform', 'transform': 'bucket[4]', 'term': {'type': 'reference', 'id': 1}} | {'type': 'transform', 'transform': 'bucket[4]', 'term': 'a'}
+            'term': {'type': 'reference', 'id': 9}, 'value': 1 |
+            'term': '', 'value': 1 |
+            'term': 7, 'value': 1 |
+            """)
+    void aColumnMayBeSpelledInEachOfTheProtocolsWays(String operands, String term) {
+        post("/default/tables", "{'name': 't', " + SCHEMA + "}");
+        String part = new PartWriter(store, scheduler)
+                .write(
+                        server.table("t").spec(),
+                        PartKind.ROWS,
+                        List.<Object[]>of(new Object[] {1}).iterator());
+        server.execute("t", new Commit("rows", List.of(part), List.of(), false));
+        Reply reply = post("/default/tables/t/plan", "{'filter': {'type': 'eq', " + operands + "}}");
+        if (term == null) {
+            assertThat(reply.status()).isEqualTo(400);
+        } else {
+            assertThat(jsonOf(reply).at("/file-scan-tasks/0/residual-filter/term"))
+                    .isEqualTo(Json.parse(term.replace('\'', '"')));
+        }
     }
 
     @Test
