@@ -7,6 +7,4 @@ package io.tidemark.engine.isolation;
  * @param allowedNanos how long a small request may take, or 0 if that is not known yet
  * @param measuring the server wants to time the endpoint with no queue
  */
-public record Room(double slack, long allowedNanos, boolean measuring) {
-    public static final int FEATURE_LEVEL = 4;
-}
+public record Room(double slack, long allowedNanos, boolean measuring) {}

@@ -6,7 +6,6 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.SequencerClock;
 import io.tidemark.engine.lookup.TableSource;
-import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.LostTime;
 import io.tidemark.timeline.state.PassedTime;
@@ -35,8 +34,7 @@ final class TimeTravel {
         OptionalLong found;
         if (table.following() != null) {
             awaitPast(moment, millis);
-            if (table.header().level() >= SnapshotsFollowed.LEVEL_OF_LASTING_TIMES
-                    && !PassedTime.includes(table, millis)) {
+            if (!PassedTime.includes(table, millis)) {
                 // What the source has committed by now keeps its own time.
                 server.source(table).catchUp();
                 if (!PassedTime.includes(server.reader(table).source().fresh(), millis)) {

@@ -43,7 +43,7 @@ final class DeletionMutations {
                     "deletion-failed",
                     "No copy of a deletion that has failed begins it again",
                     "Record no failure",
-                    new Edit("Deletions", "new DeletionFailed(pin)", "new PinEnded(pin)")),
+                    new Edit("Deletions", "new DeletionFailed(pin)", "new io.tidemark.timeline.change.PinEnded(pin)")),
             new Mutation(
                     "deletion-nulls",
                     "A file goes unread only if it has no nulls",

@@ -99,7 +99,7 @@ final class ScriptedMutations {
                             "record-read-back",
                             "A record is taken only if it can be decoded",
                             "Take it unread",
-                            new Edit("EncodedChange", "Smile.requireReadable(start, Start.class, level);", ""))
+                            new Edit("EncodedChange", "Smile.requireReadable(start, Start.class);", ""))
                     .shownBy("ReadBackTest#aRecordThatCannot*"),
             new Mutation(
                             "follow-inherited-deletes",

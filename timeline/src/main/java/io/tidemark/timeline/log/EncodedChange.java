@@ -29,10 +29,10 @@ final class EncodedChange {
 
     private final byte[] frame;
 
-    /** Throws unless nodes of that level can read the change back. Null for a small one, which will share a batch. */
-    static @Nullable EncodedChange prove(Change change, int level) {
+    /** Throws unless the change can be read back. Null for a small one, which will share a batch. */
+    static @Nullable EncodedChange prove(Change change) {
         byte[] start = Smile.write(new Start(List.of(change)));
-        Smile.requireReadable(start, Start.class, level);
+        Smile.requireReadable(start, Start.class);
         return change.large() ? new EncodedChange(start) : null;
     }
 

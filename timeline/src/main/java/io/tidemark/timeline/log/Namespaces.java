@@ -3,7 +3,6 @@ package io.tidemark.timeline.log;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
 import java.util.function.UnaryOperator;
@@ -45,7 +44,7 @@ public final class Namespaces {
                 throw ErrorCode.TOO_LARGE.error(
                         "Cannot keep more than " + MAX_CHARACTERS + " characters of namespaces and their properties");
             }
-            Smile.requireReadable(Smile.write(after), Version.class, FeatureLevel.NEWEST);
+            Smile.requireReadable(Smile.write(after), Version.class);
             String location = FOLDER + TableLog.countdown(after.generation());
             if (store.putIfAbsent(location, VERSION.encode(after))
                     || read(location).token().equals(after.token())) {

@@ -4,7 +4,6 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.timeline.state.FilePage;
 import io.tidemark.timeline.state.TableState;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -55,9 +54,7 @@ final class PageStore {
     /** Stores the pages that the store lacks, and returns what is left for the checkpoint itself. */
     Head write(Head head, int mostFilesInline, Consumer<List<Runnable>> runAll) {
         TableState state = head.state();
-        if (state.header().level() < FilePage.FEATURE_LEVEL) {
-            return head;
-        }
+
         Map<String, Supplier<byte[]>> contents = CheckpointPages.contentsOf(state, mostFilesInline);
         if (!contents.isEmpty() && (!listed || !isSampleSound(List.copyOf(contents.keySet()), head))) {
             list();

@@ -164,9 +164,7 @@ public final class Sequencer implements AutoCloseable {
         RuntimeException unreadable = null;
         try {
             for (Change change : together) {
-                encoded = change instanceof Barrier
-                        ? null
-                        : EncodedChange.prove(change, state().header().level());
+                encoded = change instanceof Barrier ? null : EncodedChange.prove(change);
             }
         } catch (RuntimeException e) {
             unreadable = e;

@@ -1,7 +1,6 @@
 package io.tidemark.timeline.log;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.JavaType;
@@ -41,7 +40,6 @@ import org.pcollections.TreePSet;
 
 /** Records as Smile, Jackson's binary JSON: the encoding of the log and of messages between nodes. */
 public final class Smile {
-    private static final SmileFactory OF_OLDER_NODES = new SmileFactory();
 
     static final ObjectMapper MAPPER = SmileMapper.builder(AnyLength.of(SmileFactory.builder()))
             .disable(SmileGenerator.Feature.ENCODE_BINARY_AS_7BIT)
@@ -97,17 +95,12 @@ public final class Smile {
         }
     }
 
-    /** Throws unless every node that may serve a table of this level can read the bytes. */
-    static void requireReadable(byte[] bytes, Class<?> type, int level) {
-        try (JsonParser parser =
-                (level < AnyLength.FEATURE_LEVEL ? OF_OLDER_NODES : MAPPER.getFactory()).createParser(bytes)) {
-            MAPPER.readValue(parser, type);
+    /** Call it before the bytes are stored. */
+    static void requireReadable(byte[] bytes, Class<?> type) {
+        try {
+            MAPPER.readValue(bytes, type);
         } catch (IOException e) {
-            throw ErrorCode.INVALID.error(
-                    "Nothing was stored, since it could not be read back"
-                            + (level < AnyLength.FEATURE_LEVEL ? " by a node that has not been upgraded: " : ": ")
-                            + e.getMessage(),
-                    e);
+            throw ErrorCode.INVALID.error("Nothing was stored, since it could not be read back: " + e.getMessage(), e);
         }
     }
 

@@ -119,7 +119,7 @@ public final class TableLog {
         String caller = Author.current();
         Map<Integer, String> callers = caller == null ? Map.of() : Map.of(0, caller);
         FeatureLevel.checkAllows(header.level(), created);
-        EncodedChange.prove(created, header.level());
+        EncodedChange.prove(created);
         Head first = new Head(1, header.id(), StateMachine.apply(TableState.UNBORN, created, timeMillis, caller));
         if (Witness.precedes(first)) {
             nearWitness.note(0);

@@ -6,8 +6,6 @@ import com.fasterxml.jackson.core.TSFBuilder;
 
 /** Jackson writes anything, but guards its reading against hostile input. What a table has stored must always be read. */
 public final class AnyLength {
-    /** Nodes below it read names of up to 50,000 bytes, and texts of up to 20 million characters. */
-    public static final int FEATURE_LEVEL = 5;
 
     private AnyLength() {}
 

@@ -51,7 +51,7 @@ class ReadBackTest {
     @MethodSource("extremeTexts")
     void slotsCheckpointsPagesAndNamespacesGiveAnyTextBack(String text) {
         TreePMap<String, String> properties = TreePMap.singleton(text, text);
-        try (Sequencer sequencer = lead(FeatureLevel.NEWEST)) {
+        try (Sequencer sequencer = lead()) {
             record(sequencer, new TableAltered(null, properties, List.of()));
         }
         Head replayed = reopened().fresh();
@@ -90,19 +90,10 @@ class ReadBackTest {
             @Override
             public void apply(Draft draft) {}
         }
-        try (Sequencer sequencer = lead(FeatureLevel.NEWEST)) {
+        try (Sequencer sequencer = lead()) {
             assertThatThrownBy(() -> record(sequencer, new Unlisted())).hasMessageContaining("read back");
             assertThat(record(sequencer, Fixtures.commit("a")))
                     .isEqualTo(reopened().fresh().state().instant());
-        }
-    }
-
-    @Test
-    void soIsOneThatANodeOfTheTablesLevelCannotRead() {
-        try (Sequencer sequencer = lead(4)) {
-            assertThatThrownBy(() ->
-                            record(sequencer, new TableAltered(null, Map.of("x".repeat(60_000), ""), List.of())))
-                    .hasMessageContaining("upgraded");
         }
     }
 
@@ -128,9 +119,9 @@ class ReadBackTest {
                 .isEqualTo(4);
     }
 
-    private Sequencer lead(int level) {
+    private Sequencer lead() {
         Timeline timeline = reopened();
-        timeline.log().create(Fixtures.HEADER.atLevel(level), 0);
+        timeline.log().create(Fixtures.HEADER.atLevel(FeatureLevel.NEWEST), 0);
         return Sequencer.takeOver(timeline, scheduler, timeline.fresh(), "server");
     }
 

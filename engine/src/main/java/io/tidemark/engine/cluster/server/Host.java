@@ -9,11 +9,9 @@ import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;
-import io.tidemark.timeline.change.Fenced;
 import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.WakeSchedule;
-import io.tidemark.timeline.state.TableState;
 
 /** What all the tables on one server share. */
 record Host(
@@ -38,11 +36,5 @@ record Host(
 
     TableLog logOf(String tableId) {
         return new TableLog(node.store(), tableId, placement.membership().readableLevel(), memory);
-    }
-
-    /** Where a table's instants go on after a restore. Zero while some node could not read the skip. */
-    long firstInstantOf(TableState table) {
-        int level = Math.max(table.header().level(), placement.membership().agreedLevel());
-        return level >= Fenced.SKIP_LEVEL ? memory.firstInstant() : 0;
     }
 }

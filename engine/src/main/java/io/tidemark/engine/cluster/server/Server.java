@@ -21,7 +21,6 @@ import io.tidemark.engine.command.ExplainDelay;
 import io.tidemark.engine.command.SequencerRequest;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.index.KeptEntries;
-import io.tidemark.engine.isolation.Room;
 import io.tidemark.engine.isolation.StoreQueues;
 import io.tidemark.engine.isolation.Writers;
 import io.tidemark.engine.isolation.WritesInFlight;
@@ -83,7 +82,7 @@ public final class Server implements AutoCloseable {
         WritesInFlight writes = new WritesInFlight(node.scheduler());
         this.fileRoom = new FileRoom(node.scheduler().heap(), membership::smallestServerHeapBytes, this::heldTables);
         TaskBoard board = new TaskBoard(node.scheduler(), writes);
-        Neighbours neighbours = new Neighbours(membership::liveServers, board::workerUrls, membership::agreedLevel);
+        Neighbours neighbours = new Neighbours(membership::liveServers, board::workerUrls);
         this.host = new Host(
                 node,
                 url,
@@ -462,13 +461,10 @@ public final class Server implements AutoCloseable {
             }
             case Message.AskHashes ask -> new Message.Hashes(host.hashes().sectionsOf(ask.keySets()));
             case Message.AskParts ask -> host.hashes().coming().after(ask.tableId(), ask.after());
-            case Message.Poll poll -> {
-                Message.Assignments reply =
-                        host.board().poll(poll, Machines.areOne(host.url(), poll.url()), queues.areTimed());
-                yield host.placement().membership().agreedLevel() < Room.FEATURE_LEVEL
-                        ? reply
-                        : reply.with(queues.rooms());
-            }
+            case Message.Poll poll ->
+                host.board()
+                        .poll(poll, Machines.areOne(host.url(), poll.url()), queues.areTimed())
+                        .with(queues.rooms());
             case Message.Stopping stopping -> {
                 host.board().noteStopping(stopping.worker());
                 yield true;

@@ -341,7 +341,11 @@ final class TakeoverPolicy {
         for (int tries = 1; ; tries++) {
             try {
                 return Sequencer.takeOver(
-                        timeline, host.node().scheduler(), end, host.url(), host.firstInstantOf(end.state()));
+                        timeline,
+                        host.node().scheduler(),
+                        end,
+                        host.url(),
+                        host.memory().firstInstant());
             } catch (TidemarkException lost) {
                 end = timeline.freshAndWhole();
                 if (tries == FENCE_TRIES
