@@ -16,6 +16,6 @@ With the fix, the first read took 15 s for Iceberg and 44 s for Delta on a crowd
 
 **Cost.** Nothing while no file is missing. Then each failed try costs a look at the source and a HEAD for each changed file that was still there. A read can wait for minutes where it used to fail.
 
-**Open.** Below feature level 5 a read still waits only 10 s (`following/76`). One task of over 10 s looks like a hang. A source that deletes each snapshot before a worker can read it cannot be followed, and its reads fail after a minute.
+**Open.** Below feature level 5 a read waited only 10 s, until [those levels went](old-levels-held-up-reads-and-commits.md). One task of over 10 s looks like a hang. A source that deletes each snapshot before a worker can read it cannot be followed, and its reads fail after a minute.
 
 **Tests.** `OutrunFollowerTest`, and the mutation `follow-ahead-of-a-cleanup`.

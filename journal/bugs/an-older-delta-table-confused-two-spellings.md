@@ -11,4 +11,4 @@ Until then, a commit that mentions a known file with any sign that writers may e
 
 **Test.** `DeltaFollowingTest.aTableThatBeganBelowLevelFiveTellsTwoSpellingsApartToo`.
 
-**Still open below level 5** (`following/73`). We looked again, by reading only. Either mention can be the escaped one, and below level 5 neither a file of the table nor the reply of an older worker has the logged text. A flag that the log has no `%3D` would take a whole list on the sequencer in each term, since an older sequencer would not keep it true. Comparing the whole version for each removal would make large partitioned tables fall behind during an upgrade. Level 5 has neither cost.
+**It stayed open below level 5,** until [those levels went](a-table-at-level-4-confused-two-spellings.md). We looked again, by reading only. Either mention can be the escaped one, and below level 5 neither a file of the table nor the reply of an older worker has the logged text. A flag that the log has no `%3D` would take a whole list on the sequencer in each term, since an older sequencer would not keep it true. Comparing the whole version for each removal would make large partitioned tables fall behind during an upgrade. Level 5 has neither cost.

@@ -37,6 +37,6 @@ An outside test of the connectors ran that fix against `461ac376`. Its U+FFFD ne
 
 A reply that keeps the bytes now says so in the header `Tidemark-Exact-Text`. Without it, the connector fails if a batch has such a key and a row's key has U+FFFD. A field in the body would have changed its checksum, so that no reply could be resumed on a server of the other release.
 
-**The cost.** Until the servers are upgraded, such a key fails the job even if the index is on its column. A key with a real U+FFFD can still match other bytes there, since refusing it would stop joins that are right.
+**The cost.** Until the servers are upgraded, such a key fails the job even if the index is on its column. A key with a real U+FFFD can still match other bytes there, since refusing it would stop joins that are right. Later the connector [refused those servers](flink-matched-replaced-bytes-of-an-old-server.md).
 
 **The test** is `IndexLookupTest`.

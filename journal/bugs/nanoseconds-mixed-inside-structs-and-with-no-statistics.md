@@ -8,6 +8,6 @@
 
 **Cost.** In a table with such a field, a commit usually reads one chunk of each file with no statistics, and the whole field if its numbers are small.
 
-**What is left.** Below feature level 5 no commit can record a unit. A nested field that took its timestamps before this fix gets its unit with the next ones.
+**What is left.** Below feature level 5 no commit could record a unit, until [those levels went](a-table-at-level-4-mixed-units-of-time.md). A nested field that took its timestamps before this fix gets its unit with the next ones.
 
 **Tests.** `RareInputTest.nanosecondsDoNotMix*`.

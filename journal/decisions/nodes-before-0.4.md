@@ -1,5 +1,7 @@
 # Nodes before 0.4.0 are refused
 
+The floor has since [risen to level 5](one-feature-level.md).
+
 ## The problem
 
 About 500 lines let nodes and programs of 0.1.0 to 0.3.0 run beside newer ones. They were not idle. A roster began at level 1 and listened for five minutes, so every new cluster,

@@ -79,17 +79,18 @@ final class IndexLookup {
                     .map(text -> text instanceof RawText ? RawText.bytesOf(text) : text)
                     .toList());
         }
-        boolean hasRawKey = keys.stream().flatMap(List::stream).anyMatch(RawText.class::isInstance);
+
         try (Rows rows = index.lookupExactText(Match.in(probes), read)) {
+            if (!rows.hasExactText()) {
+                throw join.refusal("its server is older than 0.5.0. Upgrade the servers.");
+            }
             rows.indexTerms().ifPresent(this::requireProbedTerms);
             if (!rows.columns().equals(columns)) {
                 requireDeclaredTypes(rows.columns());
             }
             for (Object[] row : rows) {
                 List<@Nullable Object> key = keyIn(row);
-                if (hasRawKey && !rows.hasExactText()) {
-                    requireNoReplacedBytes(key);
-                }
+
                 // Flink does not compare the keys again.
                 Collection<RowData> matches = found.get(key);
                 if (matches != null) {
@@ -107,13 +108,6 @@ final class IndexLookup {
             key.add(KeyTexts.ofOurs(columns.get(position).type(), row[position]));
         }
         return key;
-    }
-
-    private void requireNoReplacedBytes(List<@Nullable Object> key) {
-        if (key.toString().indexOf(RawText.REPLACEMENT) >= 0) {
-            throw join.refusal("a key is not UTF-8, and a server of an earlier release does not show whether a row has"
-                    + " the same bytes. Upgrade the servers.");
-        }
     }
 
     private void requireProbedTerms(List<String> now) {

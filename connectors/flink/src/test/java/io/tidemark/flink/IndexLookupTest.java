@@ -30,11 +30,10 @@ class IndexLookupTest {
              "rows": [{"id": 1, "name": "%s"}]}""";
 
     @Test
-    void aKeyThatIsNotUtf8IsRefusedJustIfAnEarlierServerMayHaveReplacedItsBytes() throws IOException {
-        assertThatThrownBy(() -> find(LATIN, REPLACED, false)).hasMessageContaining("not UTF-8");
+    void aServerThatMayHaveReplacedBytesIsRefused() throws IOException {
+        assertThatThrownBy(() -> find(REPLACED, REPLACED, false)).hasMessageContaining("older than 0.5.0");
+        assertThat(find(REPLACED, REPLACED, true)).hasSize(1);
         assertThat(find(LATIN, REPLACED, true)).isEmpty();
-        assertThat(find(LATIN, "Smith", false)).isEmpty();
-        assertThat(find(REPLACED, REPLACED, false)).hasSize(1);
     }
 
     private static Collection<RowData> find(Object name, String served, boolean exact) throws IOException {

@@ -61,10 +61,6 @@ public record TablePaths(String tableId) implements Origin {
         return incoming() + "client/";
     }
 
-    public String ofClients(int unusedLevel) {
-        return ofClients();
-    }
-
     /** Lists of the files outside the store that the table no longer needs. */
     public String released() {
         return root() + "released/";

@@ -221,7 +221,7 @@ public final class TableLoader {
     public ObjectNode metadata(TableHeader header, long updatedMillis, List<MetadataJson.Listed> snapshots) {
         return MetadataJson.of(
                 ServedProperties.uuidOf(header.id()),
-                IcebergPaths.of(context.store(), new TablePaths(header.id()).ofClients(header.level())),
+                IcebergPaths.of(context.store(), new TablePaths(header.id()).ofClients()),
                 new IcebergView(header.schema(), header.properties()),
                 ServedProperties.of(header),
                 updatedMillis,

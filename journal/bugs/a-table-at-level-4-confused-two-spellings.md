@@ -1,0 +1,9 @@
+# A Delta table at level 4 confused two spellings
+
+**What happened** (`following/73`). The removal of `depot%3DLHR/a.parquet` took `depot=LHR/a.parquet`, which to Delta is another file. The table lost that file's rows.
+
+**Cause.** [The fix](an-older-delta-table-confused-two-spellings.md) needs level 5, and a cluster could be held below it.
+
+**Fix.** [No table runs below level 5.](../decisions/one-feature-level.md)
+
+**Test.** In `following/73`, release 0.5.0 now follows the table at level 4, and this release meets the removal. `StartingLevelTest` covers the refusal of lower levels.
