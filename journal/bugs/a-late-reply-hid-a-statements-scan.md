@@ -1,5 +1,7 @@
 # A late reply hid a statement's scan
 
+**Since 0.6.0** no scan needs to be seen, and this mechanism is gone: an append replaces no row unless its writer has declared upserts. See [the decision](../decisions/declared-upserts.md).
+
 **Found by** an outside test of Spark with default settings.
 
 **How it showed.** Six threads of one session each read a row and wrote it back. They lost 6 of 73 acknowledged statements in 30 s.

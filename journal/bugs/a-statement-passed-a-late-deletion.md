@@ -1,5 +1,7 @@
 # A statement passed a deletion that came after its last check
 
+**Since 0.6.0** a deletion is no conflict for an append. The condition under the lock stays for a first import, with the mutation `append-late-import`. See [the decision](../decisions/declared-upserts.md).
+
 **Found by** reading [the fix for a starving insert](trinos-insert-starved-on-a-busy-table.md). A scripted simulation then showed it.
 
 **How it showed.** The sequencer's check of an engine's keys was held in a read of a rival's hashes. A whole deletion by condition ran meanwhile, and the append then brought the deleted row back.

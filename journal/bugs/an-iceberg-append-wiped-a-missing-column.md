@@ -1,5 +1,7 @@
 # An Iceberg append wiped a missing column
 
+**Since 0.6.0** the default is fixed too, by refusing both requests unless the writer has declared upserts. The connectors' guards are gone. See [the decision](../decisions/declared-upserts.md).
+
 An outside test found it (`caveats/04`). PyIceberg fills a missing column with nulls, which passed even under `refuse`. There a field of nothing but nulls now counts as left out. By default it still wipes, as a null that was meant must.
 
 The fix and its cost are in [the whole account](a-write-wiped-values-that-it-did-not-mention.md). The test is `JavaWriteTest.anOwnerWhoRequiresAllColumnsHasAColumnOfNullsDoubted`.

@@ -1,5 +1,7 @@
 # One refusal let another statement pass
 
+**Since 0.6.0** no scan needs to be seen, and this mechanism is gone: an append replaces no row unless its writer has declared upserts. `iceberg/92` passes. See [the decision](../decisions/declared-upserts.md).
+
 **Found by** an outside test of Trino.
 
 **How it showed.** Two `INSERT ... WHERE NOT EXISTS` chose one snapshot, and another writer committed their key. The first was refused, and the second then replaced the row.

@@ -1,5 +1,7 @@
 # Spark's other thread hid an unreported scan
 
+**Since 0.6.0** no scan needs to be seen, and this mechanism is gone: an append replaces no row unless its writer has declared upserts. `caveats/91` passes. See [the decision](../decisions/declared-upserts.md).
+
 **Found by** reading [the guard for unreported scans](an-unreported-scan-let-an-insert-replace-a-row.md). A test with Iceberg Java then showed it.
 
 **How it showed.** A session read manifests and sent no report. Another writer committed a key, a second statement of the session committed, and the first then replaced that row.

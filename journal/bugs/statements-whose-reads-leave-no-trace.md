@@ -1,5 +1,7 @@
 # Statements whose reads leave no trace
 
+**Since 0.6.0** both the statement and its twin are refused unless their writer has declared upserts, so `iceberg/71`, `72` and `90` pass with or without our connector, whose notes are gone. See [the decision](../decisions/declared-upserts.md).
+
 An outside test of Spark found two ways in which an append of only new keys replaces an acknowledged row. Both stay open for stock Spark, since each has a twin that must commit.
 
 | Script | The statement that should fail | Its twin |

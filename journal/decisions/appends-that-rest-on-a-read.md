@@ -1,5 +1,7 @@
 # Appends that rest on a read
 
+**Since 0.6.0** only the rules for a branch's requirement remain. [Declared upserts](declared-upserts.md) replaced the comparison of keys since a read, `SessionReads` and `LoadMark`.
+
 **The problem.** The catalog waived the branch requirement of every plain append, so that 200 writers never conflict. But an overwrite, an upsert or a `MERGE` that finds
 nothing to replace is sent as a plain append. Two attempts of one PyIceberg job each overwrote an empty day, and the table had its rows twice. PyIceberg's own SQL catalog refuses the second.
 On a keyed table it was worse. Spark turns `MERGE ... WHEN NOT MATCHED THEN INSERT` into an append, an append upserts, and so it replaced a row that another writer had committed while it ran.

@@ -3,6 +3,7 @@ The first then reads manifests, its report is lost, and it replaces the rival's 
 
 The script takes Spark's steps with Iceberg Java, behind a proxy that cuts off each report. --control passes them on.
 """
+# Fixed.
 
 import time
 

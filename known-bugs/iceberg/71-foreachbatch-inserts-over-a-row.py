@@ -4,6 +4,7 @@ In foreachBatch: batch.join(spark.table(T), "id", "left_anti").writeTo(T).append
 of the session, which has a catalog client of its own. So the scan's cookies are not sent with the commit, which passes as blind.
 There is no proxy and no fault. --control reads the table by batch.sparkSession(), and the statement is refused as promised.
 """
+# Fixed.
 
 from rig import CONTROL, run
 from rig.engines import java

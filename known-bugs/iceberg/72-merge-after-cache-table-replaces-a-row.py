@@ -4,6 +4,7 @@ The MERGE reads Spark's cached rows, so it sends no scan, and the cache's own sc
 With cache-enabled=false it passes at once. With default settings it is refused with "Run the statement again", and then passes.
 There is one thread and no fault. --control runs a SELECT in place of CACHE TABLE.
 """
+# Fixed.
 
 from rig import CONTROL, attempt, run
 from rig.engines import Spark

@@ -2,6 +2,7 @@
 
 --control caches those keys instead, so the plan still has their scan.
 """
+# Fixed.
 
 from rig import CONTROL, attempt, run
 from rig.engines import Spark

@@ -2,6 +2,7 @@
 
 The script takes Spark's steps with Iceberg Java. With --control the second scans at once.
 """
+# Fixed.
 
 import time
 
@@ -18,7 +19,7 @@ def case(site):
     node.write("t", {"id": [7], "status": ["delivered"]})
     session.take("refresh")
     session.take("scan")
-    assert "has written one of its keys" in str(attempt(lambda: session.take("append", 7)))
+    assert "(id=7)" in str(attempt(lambda: session.take("append", 7)))
     time.sleep(0 if CONTROL else 61)
     session.take("scan")
     outcome = attempt(lambda: session.take("append", 7))

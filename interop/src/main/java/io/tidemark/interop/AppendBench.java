@@ -95,8 +95,9 @@ final class AppendBench implements Callable<Integer> {
                 .build());
         try (TidemarkClient client = InteropBench.connect(cluster)) {
             List<String> urls = cluster.serverUrls();
-            IntFunction<Catalog> catalogs =
-                    writer -> StockClients.connect(urls.get(writer % urls.size()), Map.of("warehouse", warehouse));
+            Map<String, String> options =
+                    Map.of("warehouse", warehouse + (key == TableShape.Key.NONE ? "" : ",upserts"));
+            IntFunction<Catalog> catalogs = writer -> StockClients.connect(urls.get(writer % urls.size()), options);
             AppendLoad load = start(workload, catalogs);
             load.awaitFinished(commits / 2);
             long startNanos = System.nanoTime();

@@ -6,6 +6,7 @@ import io.tidemark.bench.measure.Samples;
 import io.tidemark.bench.measure.Window;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.iceberg.metadata.Json;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,14 +63,22 @@ final class AppendLoad {
         return committed.stream().flatMapToLong(workload::upserts);
     }
 
+    /** A commit may have each key only once, so the last row of a key stands for the others. */
+    private List<Object[]> rowsOf(int batch) {
+        boolean keyed = !workload.shape().keyColumns().isEmpty();
+        Map<Long, Object[]> rows = new LinkedHashMap<>();
+        workload.upserts(batch)
+                .forEach(serial -> rows.put(keyed ? workload.keyOf(serial) : serial, workload.row(serial)));
+        return List.copyOf(rows.values());
+    }
+
     private void append(Table table, int batch) {
         long due = startNanos + workload.traffic().due(batch).toNanos();
         while (System.nanoTime() < due) {
             LockSupport.parkNanos(due - System.nanoTime());
         }
         try {
-            var file = StockClients.writeFile(
-                    table, workload.upserts(batch).mapToObj(workload::row).toList());
+            var file = StockClients.writeFile(table, rowsOf(batch));
             long called = System.nanoTime();
             table.newAppend().appendFile(file).commit();
             commitCalls.add(called);
