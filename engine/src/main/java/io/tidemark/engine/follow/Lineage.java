@@ -71,6 +71,7 @@ record Lineage(SourceHead head, SourceSnapshot position, long positionSinceMilli
         int first = known >= 0 ? known + 1 : firstAfterPosition(log);
         Set<Long> placed = new HashSet<>(Set.of(position.id()));
         log.forEach(entry -> placed.add(entry.snapshotId()));
+        followed.forEach(earlier -> placed.add(earlier.id()));
         List<Turn> turns = new ArrayList<>();
         Turn previous = new Turn(position, positionSinceMillis, false);
         boolean logged = known >= 0;
@@ -134,12 +135,15 @@ record Lineage(SourceHead head, SourceSnapshot position, long positionSinceMilli
                 && (entry.sinceMillis() <= positionSinceMillis || position.id() == SourceSnapshot.NO_ID);
     }
 
-    /** A branch or a transaction brings several snapshots at once, and a trimmed log no longer names the older ones. */
+    /**
+     * A branch or a transaction brings several snapshots at once, and a trimmed log no longer names the older ones. Those from before
+     * the position are left out, or a read would meet them after a rollback.
+     */
     private List<SourceSnapshot> withUnplacedAncestors(SourceSnapshot snapshot, Set<Long> placed, boolean logged) {
         List<SourceSnapshot> newestFirst = new ArrayList<>(List.of(snapshot));
         while (placed.add(newestFirst.getLast().parentId())) {
-            Optional<SourceSnapshot> parent =
-                    head.find(newestFirst.getLast().parentId()).filter(found -> logged || isLater(found, 0));
+            Optional<SourceSnapshot> parent = head.find(newestFirst.getLast().parentId())
+                    .filter(found -> isLater(found, logged ? MOST_SKEW_MILLIS : 0));
             if (parent.isEmpty()) {
                 break;
             }

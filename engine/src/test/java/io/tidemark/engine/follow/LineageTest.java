@@ -7,6 +7,7 @@ import io.tidemark.timeline.state.SourceSnapshot;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,5 +23,27 @@ class LineageTest {
         assertThat(Lineage.first(head, new SourceSnapshot(1, 0, 100, "append", ""))
                         .sinceMillis())
                 .isEqualTo(500);
+    }
+
+    /** A read in between would get a snapshot older than any that the source has had since. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRollbackDoesNotReplayAncestorsThatTheLogHasLost(boolean hasSequences) {
+        LongFunction<SourceSnapshot> snapshot = id -> new SourceSnapshot(id, id - 1, id * 100_000, "append", "");
+        List<SourceHead.Logged> log = List.of(new SourceHead.Logged(4, 400_000), new SourceHead.Logged(3, 500_000));
+        SourceHead head = (SourceHead) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {SourceHead.class},
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "log" -> log;
+                    case "current" -> snapshot.apply(3);
+                    case "find" ->
+                        Optional.of((Long) arguments[0]).filter(id -> id > 0).map(snapshot::apply);
+                    case "sequenceOf" -> hasSequences ? ((SourceSnapshot) arguments[0]).id() : 0L;
+                    default -> Optional.empty();
+                });
+        assertThat(new Lineage(head, snapshot.apply(4), 400_000, List.of()).pending())
+                .extracting(turn -> turn.snapshot().id())
+                .containsExactly(3L);
     }
 }
