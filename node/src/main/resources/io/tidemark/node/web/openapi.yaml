@@ -312,6 +312,7 @@ paths:
     post:
       operationId: repair
       summary: Accept files again that were restored or touched. If any stay unreadable, `damaged` names them.
+      parameters: [{$ref: "#/components/parameters/seen"}]
       requestBody:
         content:
           application/json:
@@ -474,6 +475,7 @@ paths:
     post:
       operationId: changeInputRules
       summary: Say what the table's input means where it could mean two things
+      parameters: [{$ref: "#/components/parameters/seen"}, {$ref: "#/components/parameters/firstSeen"}]
       requestBody:
         required: true
         content:
@@ -600,7 +602,7 @@ paths:
         - {name: at, in: query, schema: {$ref: "#/components/schemas/Long"}}
         - {name: at_time, in: query, schema: {type: string, format: date-time}}
         - {name: snapshot_id, in: query, description: For a followed table, schema: {$ref: "#/components/schemas/Long"}}
-        - {name: max_lag_ms, in: query, description: How far a followed table may be behind its source, schema: {$ref: "#/components/schemas/Long"}}
+        - {name: max_lag_ms, in: query, description: The read may lack the commits of this last while, schema: {$ref: "#/components/schemas/Long"}}
         - {name: columns, in: query, explode: false, schema: {$ref: "#/components/schemas/Texts"}}
         - {name: column, in: query, description: Once for each column, schema: {$ref: "#/components/schemas/Texts"}}
         - {name: limit, in: query, schema: {$ref: "#/components/schemas/Long"}}
@@ -950,7 +952,7 @@ components:
     seen:
       name: Tidemark-Seen
       in: header
-      description: The table's id and instant, read before each attempt, as ID:INSTANT. It makes a late copy harmless.
+      description: The table's id and instant, read before each attempt, as ID:INSTANT. It makes a late copy harmless. A limit, a setting of input, a clean with retain_seconds and a repair with give_up, trust or rewritten need it.
       schema: {type: string}
     firstSeen:
       name: Tidemark-First-Seen
@@ -1202,7 +1204,7 @@ components:
         at: {$ref: "#/components/schemas/Long"}
         at_time: {type: string, format: date-time}
         snapshot_id: {type: [integer, string], format: int64, description: For a followed table}
-        max_lag_ms: {type: integer, format: int64, minimum: 0, description: How far a followed table may be behind its source}
+        max_lag_ms: {type: integer, format: int64, minimum: 0, description: The read may lack the commits of this last while}
         columns: {$ref: "#/components/schemas/Texts"}
         limit: {$ref: "#/components/schemas/Long"}
         after: {type: string, description: The next of an earlier reply}
