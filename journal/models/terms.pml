@@ -98,11 +98,7 @@ proctype writer(byte me) provided (!abandoned) {
 #endif
         d_step { publish(history); confirmed[t] = history; k++; top = 0 }
 #ifdef TRIMS
-#ifdef WITHOUT_TRIM_BY_TERM
-    :: d_step { k > 0 && trimBelow < 2 * t + k - 1 -> trimBelow = 2 * t + k - 1 }
-#else
     :: d_step { k > 0 && trimBelow < 2 * t -> trimBelow = 2 * t }
-#endif
     :: /* It deposes itself, so as to trim its own slots. */
         d_step { k > 0 && t + 1 < TERMS -> t++; k = 0 }
         fence();
@@ -152,23 +148,17 @@ proctype reader() provided (!abandoned) {
 #ifndef WITHOUT_SECOND_LISTING
             listAndNeed(isNewest(t) && sawAll(t, SHOWN(first % 2)))
 #endif
-        :: /* It is silent, and no slot follows one that the reader knows as confirmed, though a fence may. */
+        :: /* It is silent, and nothing follows a slot that the reader knows as confirmed. */
             atomic {
                 reads == READS;
                 select (first : 0 .. 2 * TERMS - 1);
+                t = first / 2;
                 history = body[first];
-                need(history && isPrefix(history, confirmed[first / 2]))
+                need(history && isPrefix(history, confirmed[t]))
             }
-            listAndNeed(rightBucket && top == first);
-            t = topTerm;
+            listAndNeed(isNewest(t) && top == first);
 #ifndef WITHOUT_SECOND_LISTING
-            listAndNeed(isNewest(t) && (top == first || t == first / 2));
-#ifndef WITHOUT_THIRD_LISTING
-            if
-            :: t != first / 2 -> listAndNeed(isNewest(t))
-            :: else
-            fi
-#endif
+            listAndNeed(isNewest(t))
 #endif
         fi;
         d_step {
