@@ -22,6 +22,9 @@ def ids(node, table):
 
 
 def case(site):
+    def stored(pattern):
+        return [path for store in (site.store, data) for path in store.glob(f"tables/*/{pattern}")]
+
     data = site.folder / "data"
     node = site.node(f"--data-store={data}", "--level-delay-seconds=1", "--set=upkeep_millis=1000", "--set=open_tables=99",
                      release=None if CONTROL else "aa378e61")
@@ -29,7 +32,6 @@ def case(site):
         node.create(table, {"id": "long"}, key=["id"], retain_seconds=1)
         node.import_file(table, site.put(f"{table}.parquet", {"id": range(10)}))
         node.write(table, {"id": [7]}, "deletes")
-    stored = lambda pattern: [path for store in (site.store, data) for path in store.glob(f"tables/*/{pattern}")]
     wait_for("the deletes to be settled", lambda: not stored("uploads/**/*.part"), 100)
     node.upgraded()
     for table in TABLES:

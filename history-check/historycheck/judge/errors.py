@@ -12,7 +12,7 @@ _POSSIBLE = {
     "create_table": {"exists"},
     "drop_table": {"not_found"},
     "commit": {"refused", "expired"},
-    "scan": {"expired"},
+    "scan": {"expired", "not_found"},
     "lookup": {"expired", "not_ready", "not_found"},
     "verify": {"expired", "not_found"},
     "create_index": {"exists"},

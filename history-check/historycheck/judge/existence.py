@@ -14,7 +14,7 @@ def judge_existence(calls: list[Call], verdict: Verdict) -> None:
     dropped = min((call.end for call in drops if not call.unknown), default=inf)
     verdict.require(Promise.FRESH, creations[0].error != "exists", creations[0], "found a table that is not there")
     for call in calls:
-        if call.error == "not_found" and call.kind in ("table", "drop_table"):
+        if call.error == "not_found" and call.kind in ("table", "scan", "drop_table"):
             may_be_absent = call.start < created or call.start > dropping
             verdict.require(Promise.FRESH, may_be_absent, call, "did not find a table that is there")
         elif call.ok and call.kind in ("table", "scan", "lookup"):

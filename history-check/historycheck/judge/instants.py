@@ -40,7 +40,8 @@ def judge_retention(
     )
     # An instant was not replaced before the next one's commit was sent, nor before a read that found it the latest.
     stood = [(call.reply["instant"] - 1, commit.first.start) for commit in commits if (call := commit.acknowledgement)]
-    stood += [(call.reply["instant"], _fresh_as_of(call)) for call in calls if _is_a_read(call) and not call.reads_the_past]
+    latest_reads = (call for call in calls if _is_a_read(call) and not call.reads_the_past)
+    stood += [(call.reply["instant"], _fresh_as_of(call)) for call in latest_reads]
     instants = sorted(instant for instant, _ in stood)
     replaced_after = [0.0, *accumulate((start for _, start in sorted(stood)), max)]
     paged = {call.note["chain"]: call.reply["instant"] for call in calls if call.ok and "chain" in call.note}
