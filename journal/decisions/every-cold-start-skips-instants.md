@@ -19,7 +19,8 @@ We expected a change of ten lines. These went by the belief that a skip is rare,
 - **The Java client** took a higher instant as proof that its own still existed, and `restored_instant` as the operator's word. That field stays the last real restore's, and a leap makes the client look at the table's `skipped`.
 - **The search for a late copy** counted one instant for each record, so after a skip it read the whole log and found records from before the request.
 - **Resting** took the skip for work, and settling did not count it as a new term.
-- **The timeline** shows a restart as a fence, and not as a restore.
+- **The timeline** shows a restart as a fence, and not as a restore. At first that went by the list of restarts, which lacks those of a peer that started later, so two servers could disagree.
+- **The history check** drew instants from the whole retained range, which is nearly all gap after a skip. It then draws among those that replies have named.
 - **A new cluster** would have had instants of 16 digits whenever two servers started together. Nothing is skipped while no server has stopped and no table was made. A snapshot of that state is as good as an empty store.
 
 ## What went, and what stays

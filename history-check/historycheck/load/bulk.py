@@ -35,5 +35,6 @@ class Bulk:
             if index.layout == "sorted" or client.random.random() < 0.3:
                 request["count"] = True
             if client.random.random() < 0.3:
-                request["at"] = max(1, self._session.latest_instant - client.random.randrange(100))
+                latest = self._session.latest_instant
+                request["at"] = self._session.instant_between(max(1, latest - 99), latest, client.random)
             client.call("lookup", request, index.note())

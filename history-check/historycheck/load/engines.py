@@ -60,7 +60,7 @@ class Engines:
         oldest, latest = session.oldest_instant, session.latest_instant
         request: Json = {"columns": session.columns}
         if client.name == "python" or random.random() < 0.5:
-            request["at"] = random.choice([latest, random.randint(min(oldest, latest), latest)])
+            request["at"] = random.choice([latest, session.instant_between(min(oldest, latest), latest, random)])
         if client.name == "pyiceberg":
             terms = [random.choice(sorted(_ICEBERG_TERMS.intersection(session.columns)))]
             # It reads a null list of structs as an empty one, from any table.

@@ -63,10 +63,10 @@ class Reader(Client):
         if draw < 0.6:
             return {"at": latest}
         if draw < 0.7:
-            return {"at": max(1, min(latest, oldest + self.random.randint(-5, 5)))}
+            return {"at": self.session.instant_between(min(max(1, oldest - 5), latest), min(oldest + 5, latest), self.random)}
         if draw < 0.78 and self._times:
             return {"at_time": self.random.choice(self._times)}
-        return {"at": self.random.randint(min(oldest, latest), latest)}
+        return {"at": self.session.instant_between(min(oldest, latest), latest, self.random)}
 
     def _read(self, kind: str, request: Json, note: Json) -> None:
         draw = self.random.random()

@@ -12,9 +12,11 @@ import java.util.regex.Pattern;
  * <pre>
  * layout/restarts/ERA/FROM-UNTIL-TO = envelope("TMRS", 1, nothing)
  * </pre>
+ *
+ * @param restoredInstant where the era began, or 0 in the first
  */
-public record Restarts(List<Restart> all) {
-    public static final Restarts NONE = new Restarts(List.of());
+public record Restarts(long restoredInstant, List<Restart> all) {
+    public static final Restarts NONE = new Restarts(0, List.of());
 
     private static final String FOLDER = LayoutDescriptor.FOLDER + "restarts/";
     private static final Pattern NAME = Pattern.compile(".*/([0-9]{1,18})-([0-9]{1,18})-([0-9]{1,18})");
@@ -37,21 +39,18 @@ public record Restarts(List<Restart> all) {
     }
 
     public static Restarts of(ObjectStore store, Era era) {
-        return new Restarts(store.list(folderOf(era), Integer.MAX_VALUE).stream()
+        List<Restart> all = store.list(folderOf(era), Integer.MAX_VALUE).stream()
                 .map(found -> NAME.matcher(found.location()))
                 .filter(Matcher::matches)
                 .map(name -> new Restart(
                         Long.parseLong(name.group(1)), Long.parseLong(name.group(2)), Long.parseLong(name.group(3))))
-                .toList());
+                .toList();
+        return new Restarts(all.stream().mapToLong(Restart::fromInstant).reduce(era.firstInstant(), Math::min), all);
     }
 
+    /** Whether a table's skip to this instant was a restart's. It may be a later one than these, and all servers must agree. */
     public boolean skippedTo(long instant) {
-        return all.stream().anyMatch(restart -> restart.toInstant() == instant);
-    }
-
-    /** Where their era began, given where its latest run did. */
-    public long before(long firstInstant) {
-        return all.stream().mapToLong(Restart::fromInstant).reduce(firstInstant, Math::min);
+        return instant > restoredInstant;
     }
 
     private static String folderOf(Era era) {

@@ -54,11 +54,12 @@ class ErasTest {
         assertThat(next.firstInstant()).isGreaterThanOrEqualTo(beforeTheStop * 1000);
         assertThat(eras.join()).as("beside a running peer").isEqualTo(next);
         Restarts restarts = Restarts.of(store, next);
-        assertThat(restarts.before(next.firstInstant())).isZero();
+        assertThat(restarts.restoredInstant()).isZero();
+ assertThat(restarts.skippedTo(next.firstInstant() + 1000)).as("a later start of a peer").isTrue();
         assertThat(restarts.all())
                 .singleElement()
                 .satisfies(restart -> assertThat(restart.untilMillis()).isGreaterThanOrEqualTo(beforeTheStop));
-        assertThat(Restarts.of(store, eras.begin())).as("after a restore").isEqualTo(Restarts.NONE);
+        assertThat(Restarts.of(store, eras.begin()).all()).as("after a restore").isEmpty();
     }
 
     @Test

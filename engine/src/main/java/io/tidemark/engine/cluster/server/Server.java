@@ -422,7 +422,7 @@ public final class Server implements AutoCloseable {
 
     /** Lower instants were given out before the store's last restore. Zero if it has had none. */
     public long restoredInstant() {
-        return restarts().before(host.memory().firstInstant());
+        return restarts().restoredInstant();
     }
 
     public Restarts restarts() {
