@@ -63,7 +63,8 @@ class Reader(Client):
         if draw < 0.6:
             return {"at": latest}
         if draw < 0.7:
-            return {"at": self.session.instant_between(min(max(1, oldest - 5), latest), min(oldest + 5, latest), self.random)}
+            low, high = min(max(1, oldest - 5), latest), min(oldest + 5, latest)
+            return {"at": self.session.instant_between(low, high, self.random)}
         if draw < 0.78 and self._times:
             return {"at_time": self.random.choice(self._times)}
         return {"at": self.session.instant_between(min(oldest, latest), latest, self.random)}

@@ -56,7 +56,7 @@ class Session:
     given: set[int] = field(default_factory=lambda: {1})
 
     def instant_between(self, low: int, high: int, random: Random) -> int:
-        """A restart of all servers skips instants, so after one only those that a reply has named are sure to have existed."""
+        """After a restart has skipped instants, only those that a reply has named are sure to have existed."""
         if self.latest_instant < _LEAST_AFTER_A_RESTART:
             return random.randint(low, high)
         return random.choice([at for at in self.given.copy() if low <= at <= high] or [self.latest_instant])
@@ -79,7 +79,7 @@ class Client:
         timeout = 20 if self.run.stopping.is_set() or self.random.random() < 0.15 else 2
         call = self.run.api.call(kind, self.table.name, server, request, note or {}, timeout)
         if call.ok:
-            self.session.given.update(call.reply[name] for name in ("instant", "oldest_instant") if call.reply.get(name))
+            self.session.given.update(filter(None, map(call.reply.get, ("instant", "oldest_instant"))))
             self.session.latest_instant = max(self.session.latest_instant, call.reply.get("instant", 0))
             self.session.oldest_instant = max(self.session.oldest_instant, call.reply.get("oldest_instant", 0))
         elif call.unknown:
