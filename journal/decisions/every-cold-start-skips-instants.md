@@ -16,7 +16,7 @@ A table skips in the fence that it writes anyway when it wakes, so resting table
 We expected a change of ten lines. These went by the belief that a skip is rare, and means a restore.
 
 - **Times.** A restore loses the time from a table's last event on, which for an idle table is weeks. But even a store that went back is whole up to its canary. So the canary now holds its time, each restart is noted in `layout/restarts/`, and only the outage is refused. A restore that shows begins an era, whose list is empty, since a log may have been cut back further.
-- **The Java client** took a higher instant as proof that its own still existed, and `restored_instant` as the operator's word. That field stays the last real restore's, and a leap makes the client look at the table's `skipped`.
+- **The Java client** took a higher instant as proof that its own still existed, and `restored_instant` as the operator's word. That field stays the last real restore's, and a leap of 10,000 instants makes the client look at the table's `skipped`, which costs one request.
 - **The search for a late copy** counted one instant for each record, so after a skip it read the whole log and found records from before the request.
 - **Resting** took the skip for work, and settling did not count it as a new term.
 - **The timeline** shows a restart as a fence, and not as a restore. At first that went by the list of restarts, which lacks those of a peer that started later, so two servers could disagree.

@@ -337,11 +337,6 @@ class SetbackTest {
         }
     }
 
-    private Node bareNodeAfterARestore() {
-        new Shell(folder, Map.of()).ok("restored " + store);
-        return bareNode("127.0.0.1:0");
-    }
-
     private Node bareNode(String address) {
         return Node.start(NodeOptions.parse(List.of("--store=" + store, "--role=server", "--listen=" + address))
                 .withEnvironment(Map.of()));

@@ -11,8 +11,10 @@ import java.util.function.Supplier;
  * the servers. It costs a request only once a reply has gone backwards, or has leapt ahead as after a restart.
  */
 final class GivenInstants {
-    /** A restart skips to the clock's microseconds. */
-    private static final long LEAST_SKIP = 100_000;
+    /** A restart skips to the clock's microseconds, and no server starts within so few. */
+    private static final long LEAST_SKIP = 10_000;
+
+    private static final long LEAST_AFTER_A_SKIP = 1L << 36;
 
     /** @param missed an instant that the table was found to lack, or 0 */
     private record Memory(String tableId, AtomicLong highest, AtomicLong missed) {
@@ -29,9 +31,7 @@ final class GivenInstants {
         /** Takes the instant of a reply that should have all earlier ones. Returns false if the table has lost some. */
         boolean accepts(long instant) {
             memory.highest().accumulateAndGet(instant, Math::max);
-            if ((instant >= given && instant - given < LEAST_SKIP)
-                    || given == 0
-                    || memory.tableId().isEmpty()) {
+            if ((instant >= given && !mayHaveSkipped(given, instant)) || memory.tableId().isEmpty()) {
                 return true;
             }
             try {
@@ -73,6 +73,10 @@ final class GivenInstants {
             throw lossOf(memory);
         }
         return new Request();
+    }
+
+    private static boolean mayHaveSkipped(long from, long to) {
+        return from > 0 && to >= LEAST_AFTER_A_SKIP && to - from >= LEAST_SKIP;
     }
 
     private static boolean lacks(JsonNode table, long instant) {
