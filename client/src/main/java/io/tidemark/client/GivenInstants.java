@@ -31,7 +31,8 @@ final class GivenInstants {
         /** Takes the instant of a reply that should have all earlier ones. Returns false if the table has lost some. */
         boolean accepts(long instant) {
             memory.highest().accumulateAndGet(instant, Math::max);
-            if ((instant >= given && !mayHaveSkipped(given, instant)) || memory.tableId().isEmpty()) {
+            if ((instant >= given && !mayHaveSkipped(given, instant))
+                    || memory.tableId().isEmpty()) {
                 return true;
             }
             try {

@@ -55,7 +55,9 @@ class ErasTest {
         assertThat(eras.join()).as("beside a running peer").isEqualTo(next);
         Restarts restarts = Restarts.of(store, next);
         assertThat(restarts.restoredInstant()).isZero();
- assertThat(restarts.skippedTo(next.firstInstant() + 1000)).as("a later start of a peer").isTrue();
+        assertThat(restarts.skippedTo(next.firstInstant() + 1000))
+                .as("a later start of a peer")
+                .isTrue();
         assertThat(restarts.all())
                 .singleElement()
                 .satisfies(restart -> assertThat(restart.untilMillis()).isGreaterThanOrEqualTo(beforeTheStop));
