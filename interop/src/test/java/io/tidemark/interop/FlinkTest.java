@@ -60,11 +60,13 @@ class FlinkTest {
                 create("appended", List.of()), create("repeated", List.of("id")), create("upserted", List.of("id")));
         List<String> job = List.of(
                 Flink.restCatalog("tidemark", cluster.url(0) + "/iceberg"),
+                Flink.restCatalog("upserts", cluster.url(0) + "/iceberg")
+                        .replace("WITH (", "WITH ('warehouse' = 'upserts', "),
                 """
                 CREATE TABLE numbers (n BIGINT) WITH ('connector' = 'datagen', 'rows-per-second' = '400', 'scan.parallelism' = '1',
                 'fields.n.kind' = 'sequence', 'fields.n.start' = '0', 'fields.n.end' = '%d')""".formatted(ROWS - 1),
                 "INSERT INTO tidemark.`default`.appended SELECT n, n FROM numbers",
-                "INSERT INTO tidemark.`default`.repeated SELECT MOD(n, %d), n FROM numbers".formatted(KEYS),
+                "INSERT INTO upserts.`default`.repeated SELECT MOD(n, %d), n FROM numbers".formatted(KEYS),
                 "INSERT INTO tidemark.`default`.upserted /*+ OPTIONS('upsert-enabled' = 'true') */ SELECT MOD(n, %d), n FROM numbers"
                         .formatted(KEYS));
 

@@ -196,9 +196,13 @@ class JavaReadTest {
             assertThat(current.manifestListLocation()).endsWith("planned-" + current.snapshotId() + ".avro");
         }
         Table table = planned.loadTable(name("large"));
-        table.newAppend()
-                .appendFile(StockClients.writeFile(table, List.<Object[]>of(new Object[] {550, "new", 2L})))
-                .commit();
+        try (RESTCatalog upserts = StockClients.connect(cluster.url(0), Map.of("warehouse", "upserts"))) {
+            upserts.loadTable(name("large"))
+                    .newAppend()
+                    .appendFile(StockClients.writeFile(table, List.<Object[]>of(new Object[] {550, "new", 2L})))
+                    .commit();
+        }
+        table.refresh();
 
         List<List<String>> rows = cluster.scan("large");
         assertThat(rows).hasSize(1198);

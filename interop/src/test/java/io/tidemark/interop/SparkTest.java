@@ -228,7 +228,8 @@ class SparkTest {
         assertThat(table.index("by_renamed").verify().exact()).isTrue();
         table.addColumn("later", "int");
         assertRows("SELECT count(later) FROM default." + name, List.of(List.of("0")));
-        spark.sql("INSERT INTO default." + name + " VALUES (1, 'd9', 'upserted', NULL, NULL)");
+        spark.sql("INSERT INTO upserts.default." + name + " VALUES (1, 'd9', 'upserted', NULL, NULL)");
+        spark.sql("REFRESH TABLE default." + name);
         assertRows("SELECT * FROM default." + name, cluster.scan(name));
 
         List<List<String>> left = cluster.scan(name);

@@ -33,8 +33,7 @@ public final class TableLoader {
     private static final int PARALLEL_ADDED_LISTS = 32;
     private static final int LOAD_ATTEMPTS = 5;
 
-    /** @param place gives any other metadata of the same snapshots a location */
-    public record Loaded(TableHeader table, String location, JsonNode metadata, Function<JsonNode, String> place) {}
+    public record Loaded(TableHeader table, String location, JsonNode metadata) {}
 
     private final Storage context;
     private final SharedLoads shared;
@@ -154,14 +153,10 @@ public final class TableLoader {
         LostTime.in(table.state(), table.restarts())
                 .forEach(lost -> MetadataJson.hide(metadata, lost.fromMillis(), lost.toMillis(), lostList));
         // Clients notice a change by this location, and only those that read manifests ever open it.
-        Function<JsonNode, String> place = json -> withManifests == 0
-                ? folder.path(MetadataFolder.metadataName(Json.bytes(json)))
-                : folder.metadata(Json.bytes(json));
+        byte[] json = Json.bytes(metadata);
+        String location = withManifests == 0 ? folder.path(MetadataFolder.metadataName(json)) : folder.metadata(json);
         return new Loaded(
-                table.state().header(),
-                place.apply(metadata),
-                PythonMetadata.addedTo((ObjectNode) metadata, audience.dialect()),
-                place);
+                table.state().header(), location, PythonMetadata.addedTo((ObjectNode) metadata, audience.dialect()));
     }
 
     /** A large import would hold up the loads of every client, for the few that read it incrementally. */
@@ -214,7 +209,7 @@ public final class TableLoader {
                 summary,
                 missing + ".avro");
         String location = missing + ".metadata.json";
-        return new Loaded(header, location, metadata(header, snapshot.timestampMillis(), List.of(only)), _ -> location);
+        return new Loaded(header, location, metadata(header, snapshot.timestampMillis(), List.of(only)));
     }
 
     /** Also serves a table that does not exist yet. */

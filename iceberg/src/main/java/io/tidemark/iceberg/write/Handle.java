@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param loadedAt the instant of the metadata that it got last
  * @param readAt the instant of the metadata that it last planned a scan from, unless it has committed or opened the table
- *     since. That suits a program. An engine runs many statements at once, and needs {@link SessionReads}.
+ *     since. That suits a program. An engine runs many statements at once, so it may have read though this is null.
  */
 public record Handle(String uuid, long loadedAt, @Nullable Long readAt) {
     private static final String COOKIE = Cookies.PREFIX + "table";

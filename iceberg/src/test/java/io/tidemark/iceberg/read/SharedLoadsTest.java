@@ -50,6 +50,6 @@ class SharedLoadsTest {
     }
 
     private static TableLoader.Loaded loadedAt(String location) {
-        return new TableLoader.Loaded(TableState.UNBORN.header(), location, Json.object(), _ -> location);
+        return new TableLoader.Loaded(TableState.UNBORN.header(), location, Json.object());
     }
 }

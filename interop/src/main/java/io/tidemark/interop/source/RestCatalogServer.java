@@ -11,7 +11,6 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -70,7 +69,6 @@ public final class RestCatalogServer implements AutoCloseable {
     private final AtomicLong requestsOfFollowers = new AtomicLong();
     private final AtomicLong connectionsOfFollowers = new AtomicLong();
     private final AtomicReference<Runnable> beforeNextCommit = new AtomicReference<>(() -> {});
-    private final AtomicLong reportedScans = new AtomicLong();
     private volatile CompletableFuture<?> silence = CompletableFuture.completedFuture(true);
     private final AtomicReference<Runnable> afterNextLoad = new AtomicReference<>(() -> {});
     private volatile String forbiddenEnding = "?";
@@ -180,10 +178,6 @@ public final class RestCatalogServer implements AutoCloseable {
         nextLoad.set(end);
     }
 
-    public long reportedScans() {
-        return reportedScans.get();
-    }
-
     public long requestsOfFollowers() {
         return requestsOfFollowers.get();
     }
@@ -202,10 +196,6 @@ public final class RestCatalogServer implements AutoCloseable {
         }
         try (exchange) {
             if (exchange.getRequestURI().getPath().endsWith("/metrics")) {
-                if (new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8)
-                        .contains("scan-report")) {
-                    reportedScans.incrementAndGet();
-                }
                 exchange.sendResponseHeaders(204, -1);
                 return;
             }
