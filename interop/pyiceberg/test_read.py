@@ -92,6 +92,19 @@ class ReadTest(TableTest):
             polars.scan_iceberg(old, fast_deletion_count=True).select(polars.len()).collect()
         self.assertEqual(plain.to_polars().collect().rows(), [(1,)])
 
+    def test_polars_tells_an_empty_handle_from_the_one_with_the_first_rows(self) -> None:
+        self.create([], id="long")
+        empty = self.load()
+        self.assertEqual(empty.to_polars().filter(polars.col("id") == 1).collect().rows(), [])
+        self.write([{"id": 1}])
+        new = empty.catalog.load_table(self.identifier).to_polars()
+        for query in new, new.filter(polars.col("id") == 1):
+            self.assertEqual(query.collect().rows(), [(1,)])
+        for query in empty.to_polars(), empty.to_polars().select(polars.len()):
+            with self.assertRaises((IndexError, polars.exceptions.PolarsError)):
+                query.collect()
+        self.assertEqual(empty.refresh().to_polars().collect().rows(), [(1,)])
+
     def test_a_handle_whose_cookies_are_lost_reads_no_later_snapshot(self) -> None:
         self.create([], id="long")
         self.write([{"id": 1}])

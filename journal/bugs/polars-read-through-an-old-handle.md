@@ -24,7 +24,9 @@ With one stop at the start, `tail(1)` passed, so each page has it at both ends. 
 Java now gets the cookie of its loaded snapshot too, from feature level 6, since a load from an older server would leave it behind. If its session has loaded two tables of the name, a plan has a file under a spec that only the present table's handles have.
 The cookies show an earlier table, so the request to the store for a forerunner is gone, and so is the check of a plan's column names.
 
-**The cost.** After a refresh that brought other rows, Polars needs `snapshot_id` or a new catalog object. A Java program must refresh to see other writers' commits, as without plans.
+**An empty handle can be told apart.** The outside script `iceberg/08` failed on the first version: it creates a table, has it written, refreshes and reads. An empty handle has no files to filter, so it can have the spec that breaks filters. If all older handles are empty, the stop has that spec and no delete file, and only they fail, with an `IndexError`. A count selects no column, and so still gets the other stop.
+
+**The cost.** After any other refresh that brought other rows, Polars needs `snapshot_id` or a new catalog object. A Java program must refresh to see other writers' commits, as without plans.
 
 **What stays.** Of two Java handles of one table, the older reads the newer's snapshot. A spec for each write would stop it, but by our reading also a self-join of a busy table in a Spark that names no snapshot. We did not build that.
 

@@ -113,7 +113,7 @@ public final class FollowedTable {
     }
 
     public JsonNode metadataFor(Dialect dialect) {
-        return PythonMetadata.addedTo((ObjectNode) metadata(), dialect);
+        return PythonMetadata.addedToFollowed((ObjectNode) metadata(), dialect);
     }
 
     public @Nullable String metadataLocation() {

@@ -21,10 +21,11 @@ import org.apache.iceberg.PartitionSpec;
  * they may mean different things, the plan has a file of no rows, which only a handle with the planned rows can read.
  *
  * <p>For PyIceberg its columns have no field ids, and names that only such a handle's mapping knows. Polars uses nothing by
- * which two handles differ, so it is stopped through each of them. For Java the file has a spec that only the planned table has.
+ * which two handles differ, so it is stopped through each, unless the older ones are empty. For Java the file has a spec that only the planned table has.
  */
 public final class OldHandles {
     private static final String DOUBTED_WRITE = "doubted-write-id";
+    private static final String ONLY_EMPTY = "older-handles-are-empty";
     private static final String REMADE = "table-was-made-again";
 
     private static final String TO_POLARS = "this handle may be out of date, so pass"
@@ -58,6 +59,11 @@ public final class OldHandles {
         request.put(DOUBTED_WRITE, lastWriteId);
     }
 
+    /** Notes in a request that those other handles have no snapshot. */
+    public static void doubtOnlyEmptyHandles(ObjectNode request) {
+        request.put(ONLY_EMPTY, true);
+    }
+
     /** Notes in a request that its session has loaded an earlier table of this name. */
     public static void doubtTable(ObjectNode request) {
         request.put(REMADE, true);
@@ -76,6 +82,9 @@ public final class OldHandles {
             }
         } else if (request.has(DOUBTED_WRITE)) {
             doubtWrite(doubts, request.get(DOUBTED_WRITE).asLong());
+            if (request.has(ONLY_EMPTY) && table.state().following() == null && selectsAFlatColumn(request)) {
+                doubtOnlyEmptyHandles(doubts);
+            }
         } else if (dialect.isPython() && !request.has(ScanPlanner.LOADED_SNAPSHOT)) {
             // Its cookies were lost, so it may have loaded anything.
             doubtWrite(doubts, table.currentSnapshotId());
@@ -90,8 +99,16 @@ public final class OldHandles {
         return doubts;
     }
 
+    /** Polars looks only at the partitions of the columns that it selects. Every handle has the first column. */
+    private boolean selectsAFlatColumn(JsonNode request) {
+        PlanRequest asked = new PlanRequest(request);
+        return table.state().schema().columns().stream()
+                .limit(request.hasNonNull("select") ? Long.MAX_VALUE : 1)
+                .anyMatch(column -> !column.type().nested() && asked.selects(column.name()));
+    }
+
     static ObjectNode doubtsIn(ObjectNode token) {
-        return token.deepCopy().retain(DOUBTED_WRITE, REMADE);
+        return token.deepCopy().retain(DOUBTED_WRITE, ONLY_EMPTY, REMADE);
     }
 
     /** At both ends of the page, since a reader of the first or the last few rows opens no other files. */
@@ -109,15 +126,20 @@ public final class OldHandles {
             task.withObjectProperty("data-file").put("spec-id", specOf(table.uuid()));
             return Optional.of(task);
         }
-        return Optional.ofNullable(doubts.get(DOUBTED_WRITE)).map(write -> forPython(page, write.asLong()));
+        return Optional.ofNullable(doubts.get(DOUBTED_WRITE))
+                .map(write -> forPython(page, write.asLong(), doubts.has(ONLY_EMPTY)));
     }
 
-    private ObjectNode forPython(ObjectNode page, long lastWriteId) {
+    private ObjectNode forPython(ObjectNode page, long lastWriteId, boolean onlyEmpty) {
         String mark = PythonMetadata.markOf(lastWriteId);
         List<Column> marks = Stream.of(PythonMetadata.identityOf(table.uuid()), mark)
                 .map(name -> column(name, Type.Primitive.LONG))
                 .toList();
         ObjectNode task = taskOf(folder().emptyFile("handle-" + lastWriteId, marks));
+        if (onlyEmpty) {
+            task.withObjectProperty("data-file").put("spec-id", PythonMetadata.SPEC_AGAINST_EMPTY_HANDLES);
+            return task;
+        }
         // Polars skips a file that is said to have no rows.
         task.withObjectProperty("data-file").put("record-count", 1);
         task.putArray("delete-file-references")

@@ -19,9 +19,32 @@ public final class PythonMetadata {
 
     private static final int NO_COLUMN = Integer.MAX_VALUE - 1000;
 
+    /** In an empty table it has each flat column, so that Polars fails on a file with no such partition. Later it has none. */
+    static final int SPEC_AGAINST_EMPTY_HANDLES = 999_999;
+
     private PythonMetadata() {}
 
     static ObjectNode addedTo(ObjectNode metadata, Dialect dialect) {
+        if (dialect.isPython()) {
+            boolean empty = lastWriteIn(metadata) == -1;
+            ArrayNode fields = metadata.withArray("partition-specs")
+                    .addObject()
+                    .put("spec-id", SPEC_AGAINST_EMPTY_HANDLES)
+                    .putArray("fields");
+            metadata.at("/schemas/0/fields")
+                    .valueStream()
+                    .filter(column -> empty && column.path("type").isTextual())
+                    .map(column -> column.path("id").asInt())
+                    .forEach(id -> fields.addObject()
+                            .put("source-id", id)
+                            .put("field-id", SPEC_AGAINST_EMPTY_HANDLES + id)
+                            .put("name", "column-" + id)
+                            .put("transform", "identity"));
+        }
+        return addedToFollowed(metadata, dialect);
+    }
+
+    static ObjectNode addedToFollowed(ObjectNode metadata, Dialect dialect) {
         if (dialect.isPython()) {
             addIdentity(metadata);
             addSchemaWithNoBounds(metadata);

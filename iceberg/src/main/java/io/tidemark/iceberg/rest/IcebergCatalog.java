@@ -523,6 +523,9 @@ public final class IcebergCatalog {
         if (request instanceof ObjectNode fields) {
             call.loadedSnapshot().id().ifPresent(id -> fields.put(ScanPlanner.LOADED_SNAPSHOT, id));
             call.loadedSnapshot().lastWriteIfInDoubt().ifPresent(id -> OldHandles.doubtWrite(fields, id));
+            if (call.loadedSnapshot().othersAreEmpty()) {
+                OldHandles.doubtOnlyEmptyHandles(fields);
+            }
             if (call.loadedSnapshot().isOfSeveralTables()) {
                 OldHandles.doubtTable(fields);
             }

@@ -25,6 +25,8 @@ public record LoadedSnapshot(Cookies cookies) {
     private static final String SEVERAL_HANDLES = Cookies.PREFIX + "handles";
     /** It has loaded two tables of this name. */
     private static final String SEVERAL_TABLES = Cookies.PREFIX + "remade";
+    /** Its value is the first rows that the session saw, if it had loaded the table only empty before. */
+    private static final String AFTER_EMPTY = Cookies.PREFIX + "after-empty";
     /** The table, its last write, and whether a handle may have another. */
     private static final Pattern VALUE = Pattern.compile("([0-9a-f]+)\\.([0-9a-f]{1,16})(\\.mixed)?");
 
@@ -38,6 +40,18 @@ public record LoadedSnapshot(Cookies cookies) {
         return newest().flatMap(this::valueOf)
                 .filter(value -> value.group(3) != null || isOfSeveralTables())
                 .map(value -> Long.parseUnsignedLong(value.group(2), 16));
+    }
+
+    /** Whether every handle with other rows than the newest has no snapshot at all. */
+    public boolean othersAreEmpty() {
+        return !isOfSeveralTables()
+                && cookies.get(AFTER_EMPTY)
+                        .filter(rows -> allHold(rows + ".mixed"))
+                        .isPresent();
+    }
+
+    private boolean allHold(String value) {
+        return received().allMatch(name -> cookies.get(name.group()).equals(Optional.of(value)));
     }
 
     /** Whether the session may also have a handle of an earlier table of this name. */
@@ -71,8 +85,8 @@ public record LoadedSnapshot(Cookies cookies) {
     public List<String> cookiesAfter(JsonNode metadata, boolean mayBeNewHandle, String tablePath) {
         String rows = tagOf(Handle.of(metadata)) + "." + Long.toHexString(PythonMetadata.lastWriteIn(metadata));
         boolean several = cookies.get(SEVERAL_HANDLES).isPresent() || (mayBeNewHandle && newest().isPresent());
-        boolean mixed =
-                several && received().anyMatch(old -> !cookies.get(old.group()).equals(Optional.of(rows)));
+        boolean mixed = several && !allHold(rows);
+        boolean afterEmpty = mixed && allHold(tagOf(Handle.of(metadata)) + "." + Long.toHexString(-1));
         // An empty table has no time, and its cookie must not replace that of an earlier empty table.
         long updated = metadata.path("last-updated-ms").asLong();
         String name = PREFIX + (updated == 0 ? Long.parseLong(tagOf(Handle.of(metadata)), 16) : updated) + "."
@@ -80,6 +94,7 @@ public record LoadedSnapshot(Cookies cookies) {
         return Stream.of(
                         Stream.of(name + "=" + rows + (mixed ? ".mixed" : "")),
                         Stream.of(SEVERAL_HANDLES + "=1").filter(_ -> several),
+                        Stream.of(AFTER_EMPTY + "=" + rows).filter(_ -> afterEmpty),
                         Stream.of(SEVERAL_TABLES + "=1").filter(_ -> isOfSeveralTablesWith(metadata)),
                         received()
                                 .map(Matcher::group)
