@@ -180,12 +180,12 @@ class StalledPutTest {
             story.outcomeOf(commit(story, other, 3));
             story.client.through(other).execute(new Clean(0L, true));
 
+            assertThat(story.cluster.stores(late)).as("its name is taken").isTrue();
             put.release();
-            story.client.process().sleep(Duration.ofSeconds(1));
-
-            assertThat(holdsRecords(story, late)).isFalse();
             first.process().resume();
             story.outcomeOf(cutShort);
+
+            assertThat(holdsRecords(story, late)).isFalse();
         });
     }
 
