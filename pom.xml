@@ -24,6 +24,7 @@
     <module>engine</module>
     <module>iceberg</module>
     <module>delta</module>
+    <module>migrate</module>
     <module>node</module>
     <module>bench</module>
     <module>cli</module>

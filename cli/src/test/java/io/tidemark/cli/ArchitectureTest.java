@@ -49,7 +49,8 @@ class ArchitectureTest {
         "engine, core store format timeline engine",
         "iceberg, core store format timeline engine iceberg",
         "delta, core store format timeline engine delta",
-        "node, core store format timeline engine iceberg delta node",
+        "migrate, core store format timeline engine migrate",
+        "node, core store format timeline engine iceberg delta migrate node",
         "bench, core minio store format timeline engine client node bench",
         "bench.model, core format client bench",
         "bench.workload, core format bench",
@@ -77,6 +78,15 @@ class ArchitectureTest {
                 .dependOnClassesThat()
                 .resideInAPackage("io.tidemark.iceberg..")
                 .check(CLASSES);
+    }
+
+    @Test
+    void onlyTheWiringOfANodeKnowsTheMigrations() {
+        assertThat(productClassesWith(type -> !type.getPackageName().equals("io.tidemark.migrate")
+                        && type.getDirectDependenciesFromSelf().stream()
+                                .anyMatch(used ->
+                                        used.getTargetClass().getPackageName().equals("io.tidemark.migrate"))))
+                .containsOnly("Node");
     }
 
     @Test

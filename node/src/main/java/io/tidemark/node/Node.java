@@ -20,6 +20,7 @@ import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.iceberg.follow.CatalogPlaces;
 import io.tidemark.iceberg.follow.CatalogSecrets;
 import io.tidemark.iceberg.follow.IcebergSources;
+import io.tidemark.migrate.AllMigrations;
 import io.tidemark.node.api.BoundedReads;
 import io.tidemark.node.api.HealthRoute;
 import io.tidemark.node.api.IcebergRoutes;
@@ -264,8 +265,13 @@ public final class Node implements AutoCloseable {
             Supplier<Restarts> listing = () -> Restarts.of(cluster, era);
             Restarts restarts = storeWait.retrying(listing, listing);
             SlotNotes notes = notesDir == null ? SlotNotes.NONE : new FolderSlotNotes(notesDir, era, scheduler);
-            Server server =
-                    new Server(context, url, imports, roster, new LogMemory(era.firstInstant(), restarts, notes));
+            Server server = new Server(
+                    context,
+                    url,
+                    imports,
+                    roster,
+                    new LogMemory(era.firstInstant(), restarts, notes),
+                    new AllMigrations());
             stops.push(() -> scheduler.awaitDone(scheduler.start(eras::leave), LONGEST_LEAVING));
             if (options.role.works() && notesDir != null) {
                 OwnDeaths deaths = new OwnDeaths(new FolderStore(notesDir.resolve("tasks")), url, scheduler).recall();

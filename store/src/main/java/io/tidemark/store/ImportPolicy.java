@@ -43,6 +43,11 @@ public final class ImportPolicy {
         return new ImportPolicy(this, alsoAllowed, veto);
     }
 
+    /** The folders that files may be taken from. */
+    public List<String> places() {
+        return allowed;
+    }
+
     /** For one caller. The veto is given each location that {@link #check} would return, and may throw. */
     public ImportPolicy withVeto(Consumer<String> ofCaller) {
         return new ImportPolicy(this, namedByCatalogs, ofCaller);

@@ -3,7 +3,6 @@ package io.tidemark.engine.cleanup;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.index.RunUpkeep;
 import io.tidemark.engine.job.Effort;
@@ -17,7 +16,6 @@ import io.tidemark.format.tail.PartKeys;
 import io.tidemark.store.OldVersion;
 import io.tidemark.store.Reserve;
 import io.tidemark.timeline.change.Cleaned;
-import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Stamp;
@@ -235,10 +233,6 @@ public final class Cleanup {
                     .attempt("Deleting maps", () -> MapNames.delete(term.node().store(), state, expiring));
             int list = new ReleasedFiles(term.node(), state.paths()).add(state, expiring, term.state());
             listings.expect(state, expiring);
-            Map<String, String> guesses = InputProperties.notesBeforeForgetting(term.state(), files);
-            if (!guesses.isEmpty()) {
-                term.record(new TableAltered(null, guesses, List.of()));
-            }
             term.scheduler()
                     .await(term.sequencer()
                             .submit(new Cleaned(horizon, voidBefore, files, List.of(), list), effort.patience()));

@@ -54,6 +54,12 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
 
     private static final String WAIVED = "waived-";
     private static final Pattern WAIVER = Pattern.compile(WAIVED + "([0-9]{1,9})(?:-([0-9]{1,9}))?");
+    /** Begins the name of a list whose files had left the table long before it was written. */
+    private static final String FOUND = "found";
+
+    /** A witness that never had a list. */
+    static final String INCOMPLETE = "incomplete-";
+
     private static final String VEIL = "/tidemark-veiled-";
 
     /**
@@ -161,6 +167,23 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         }
     }
 
+    /** For files that had left the table with no entry. Nothing shows that they are whole. */
+    public void addFound(List<String> locations) {
+        if (!locations.isEmpty()) {
+            String list = paths.released() + FOUND + node.scheduler().uniqueName() + "-files";
+            List<Released> files = locations.stream()
+                    .map(location -> new Released(location, 0, 0))
+                    .toList();
+            node.store().put(list, FORMAT.seal(Smile.write(new Stored(files, null, 0))));
+            node.store().put(witnessOf(list), new byte[0]);
+        }
+    }
+
+    /** Says that others have left too, until an operator deletes the mark. */
+    public void markIncomplete() {
+        node.store().put(witnessFolder(paths) + INCOMPLETE, new byte[0]);
+    }
+
     static String witnessFolder(TablePaths paths) {
         return Witness.folderOf("@released/" + paths.tableId());
     }
@@ -237,14 +260,6 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
                 .flatMap(List::stream)
                 .flatMap(file -> isVeiled(file) ? unveil(file, lakes).stream() : Stream.of(file))
                 .map(Released::location);
-    }
-
-    /** How many files all lists have, whether they exist or not. */
-    long count() {
-        return lists().stream()
-                .flatMap(this::readOrItsSuccessor)
-                .mapToLong(List::size)
-                .sum();
     }
 
     List<String> lists() {
@@ -355,7 +370,9 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
                     .flatMap(List::stream)
                     .flatMap(file -> Stream.ofNullable(wanted.get(file.location())))
                     .toList();
-            if (!found.isEmpty() && firstWritten(list).orElse(null) instanceof Instant time) {
+            if (!found.isEmpty()
+                    && !list.startsWith(paths.released() + FOUND)
+                    && firstWritten(list).orElse(null) instanceof Instant time) {
                 found.forEach(location -> times.merge(location, time, BinaryOperator.maxBy(Instant::compareTo)));
             }
         }

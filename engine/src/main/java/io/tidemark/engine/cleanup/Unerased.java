@@ -5,7 +5,6 @@ import io.tidemark.engine.index.RunUpkeep;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.lookup.MapNames;
 import io.tidemark.engine.plan.PlanObjects;
-import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.OldVersion;
@@ -46,8 +45,6 @@ import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.FilesByLocation;
 import io.tidemark.timeline.state.Following;
-import io.tidemark.timeline.state.ReceiptRun;
-import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.util.HashSet;
 import java.util.List;
@@ -56,7 +53,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -119,7 +115,7 @@ public record Unerased(NodeContext node, TableState state) {
         LOG,
         /** A list or a manifest repeats the values in the path of a file that has left the table. */
         PATH_VALUES,
-        /** Release 0.1.0 kept no list of the imported files that it replaced, a list is lost, or their folder cannot be listed. */
+        /** An earlier release forgot imported files that it replaced, a list of them is lost, or their folder cannot be listed. */
         UNLISTED_IMPORTS
     }
 
@@ -134,8 +130,7 @@ public record Unerased(NodeContext node, TableState state) {
                 () -> dataFiles(true),
                 this::released,
                 this::lostLists,
-                this::unwitnessedLosses,
-                this::unlistedImports));
+                this::unwitnessedLosses));
     }
 
     /** Everything. With {@code purge} it first erases the old versions that the store keeps. */
@@ -248,9 +243,11 @@ public record Unerased(NodeContext node, TableState state) {
                                 location,
                                 Reason.UNLISTED_IMPORTS,
                                 0,
-                                "a list of replaced imported files in "
-                                        + state.paths().released()
-                                        + " is lost or damaged: restore it, or look for those originals yourself and then delete this object"));
+                                location.endsWith(ReleasedFiles.INCOMPLETE)
+                                        ? "an earlier release forgot files that it replaced, and some are in no allowed place, so the purge cannot tell whether they exist: look for this table's originals yourself, and then delete this object"
+                                        : "a list of replaced imported files in "
+                                                + state.paths().released()
+                                                + " is lost or damaged: restore it, or look for those originals yourself and then delete this object"));
     }
 
     private Stream<Holder> unwitnessedLosses() {
@@ -407,34 +404,6 @@ public record Unerased(NodeContext node, TableState state) {
                         Reason.LOG,
                         0,
                         "the log may have earlier index values and paths: " + PURGE));
-    }
-
-    /** No header says which release made a table. The first left a mark when it settled, and had other default periods. */
-    private Stream<Holder> unlistedImports() {
-        Retention retention = state.header().retention();
-        boolean mayBeOfFirstRelease = state.tail().foldedFileIds() > 0
-                || (!retention.keepsImports() && retention.eraseSeconds() == Retention.DEFAULT.eraseSeconds());
-        if (!mayBeOfFirstRelease) {
-            return Stream.empty();
-        }
-        TakenFiles receipts = new TakenFiles(node, state, () -> state);
-        long inState = state.files()
-                .all()
-                .map(file -> file.source().location())
-                .gather(Gatherers.windowFixed(FILES_ASKED_AT_ONCE))
-                .mapToLong(locations ->
-                        locations.size() - receipts.untaken(locations).size())
-                .sum();
-        long taken = state.ledger().takenIn().size()
-                + state.ledger().runs().stream().mapToLong(ReceiptRun::count).sum();
-        return taken <= inState + new ReleasedFiles(node, state.paths()).count()
-                ? Stream.empty()
-                : Stream.of(
-                        holder(
-                                state.paths().released(),
-                                Reason.UNLISTED_IMPORTS,
-                                0,
-                                "release 0.1.0 kept no list of the files that it replaced: if it imported or registered any for this table, look for those originals yourself"));
     }
 
     private Holder holder(String location, Reason reason, long rows, String advice) {

@@ -3,9 +3,7 @@ package io.tidemark.engine.columns;
 import io.tidemark.format.part.Omissions;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
-import io.tidemark.format.schema.Types;
 import io.tidemark.format.text.InputRules;
-import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
@@ -26,8 +24,7 @@ public final class InputProperties {
 
     /** A table with no rows has none that a file could replace. Of one with no note, any column but the first may be an added one. */
     public static InputRules rulesOf(TableState table) {
-        Stream<Column> guessed =
-                table.following() == null ? unconfirmed(withAllGuesses(table)).stream() : Stream.empty();
+        Stream<Column> guessed = table.following() == null ? guessed(table.header()) : Stream.empty();
         InputRules rules = new InputRules(
                 table.name(),
                 guessed.map(Column::name).collect(Collectors.toSet()),
@@ -87,30 +84,14 @@ public final class InputProperties {
                 : noted;
     }
 
-    /** Earlier releases did not note the numbers of an import as guesses. Its first file shows such a table. */
-    public static TableHeader withAllGuesses(TableState table) {
-        TableHeader header = table.header();
-        if (guessedIds(header).contains(COMPLETE) || !(table.file(0) instanceof DataFile first && first.imported())) {
-            return header;
-        }
-        List<Column> known = unconfirmed(header);
-        return header.withProperties(header.properties()
-                .plusAll(guessing(header.schema().columns().stream()
-                        .filter(column -> known.contains(column) || hasNumbers(column.type()))
-                        .toList())));
+    /** False only for a table that has yet to be migrated. */
+    public static boolean notesAllGuesses(TableHeader table) {
+        return guessedIds(table).contains(COMPLETE);
     }
 
-    /** The properties that must be set before these files are forgotten, since only the first file shows some guesses. */
-    public static Map<String, String> notesBeforeForgetting(TableState table, List<Long> files) {
-        if (table.following() != null || !files.contains(0L)) {
-            return Map.of();
-        }
-        TableHeader complete = withAllGuesses(table);
-        return complete.equals(table.header()) ? Map.of() : guessing(unconfirmed(complete));
-    }
-
-    private static boolean hasNumbers(Type type) {
-        return InputRules.isNumber(type) || Types.children(type).stream().anyMatch(child -> hasNumbers(child.type()));
+    /** Whether its note is still the one that a table with declared types begins with. */
+    public static boolean neverGuessed(TableHeader table) {
+        return HeaderNote.GUESSED_COLUMNS.in(table).equals(Optional.of(COMPLETE));
     }
 
     private static List<String> guessedIds(TableHeader table) {
@@ -133,17 +114,6 @@ public final class InputProperties {
                                 && !PathColumns.isDeclared(table.properties(), column.id())));
     }
 
-    /** Earlier releases kept no note of their guesses, and a wrong one in the key replaces rows. */
-    public static List<Column> unconfirmed(TableHeader table) {
-        List<Column> guessed = guessed(table).toList();
-        boolean noted = HeaderNote.GUESSED_COLUMNS.isIn(table);
-        List<Column> key = table.schema().keyColumns();
-        return table.schema().columns().stream()
-                .filter(column -> guessed.contains(column)
-                        || (!noted && key.contains(column) && InputRules.isNumber(column.type())))
-                .toList();
-    }
-
     public static TreePMap<String, String> guessing(Collection<Column> columns) {
         return HeaderNote.GUESSED_COLUMNS.of(COMPLETE + "," + idsOf(columns.stream()));
     }
@@ -151,7 +121,7 @@ public final class InputProperties {
     public static Map<String, String> declaring(TableHeader table, Collection<Column> declared) {
         Stream<Column> noGuessFromPaths = table.schema().columns().stream()
                 .filter(column -> declared.contains(column) || PathColumns.isDeclared(table.properties(), column.id()));
-        return guessing(unconfirmed(table).stream()
+        return guessing(guessed(table)
                         .filter(column -> !declared.contains(column))
                         .toList())
                 .plus(PathColumns.DECLARED, idsOf(noGuessFromPaths));

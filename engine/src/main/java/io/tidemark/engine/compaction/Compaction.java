@@ -4,7 +4,6 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
-import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.compaction.CompactionPlan.Stretch;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
@@ -136,7 +135,7 @@ public final class Compaction {
     }
 
     private Part putInPlace(Job job, List<DataFile> inputs, Part written, TaskGroup additions, Effort effort) {
-        Map<String, String> units = new TimeUnits(term.node()).notesFor(term.state(), inputs);
+        Map<String, String> units = term.timeUnits().get().notesFor(term.state(), inputs);
         if (!units.isEmpty()) {
             term.record(new TableAltered(null, units, List.of()));
         }

@@ -4,7 +4,6 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
-import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.folding.Folding;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
@@ -69,7 +68,8 @@ record DeletionJob(Term term, Folding folding, Job job) {
     private void search() {
         TableState state = term.state();
         Deletion deletion = deletion();
-        new TimeUnits(term.node())
+        term.timeUnits()
+                .get()
                 .checkRead(state, state.instant(), deletion.condition().keys().terms().sources().stream());
         Candidates candidates = new Candidates(term, job, state, deletion);
         state.inSteps(candidates.below(pin().fileIds()))

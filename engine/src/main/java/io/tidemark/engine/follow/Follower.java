@@ -37,6 +37,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -131,6 +132,7 @@ public final class Follower {
     private volatile boolean hasBacklog;
 
     private volatile @Nullable Findings toMend;
+    private final AtomicReference<@Nullable Set<Long>> toBindAgain = new AtomicReference<>();
 
     /** @param hasName a table whose creation was cut short is nobody's, and follows nothing by itself */
     public Follower(Term term, FileRoom room, BooleanSupplier hasName) {
@@ -441,6 +443,18 @@ public final class Follower {
         }
     }
 
+    /** Returns once these files have the values that the source gives them. For one caller at a time. */
+    public void bindAgain(Set<Long> fileIds) {
+        toBindAgain.set(fileIds);
+        retryAtOnce.set(true);
+        try {
+            catchUp(Duration.ofDays(1));
+        } finally {
+            toBindAgain.set(null);
+            retryAtOnce.set(true);
+        }
+    }
+
     /** A verification has found that this instant differs from the source. */
     public void doubt(long instant) {
         checks.doubt(instant);
@@ -624,6 +638,10 @@ public final class Follower {
             mirror.applyFirstDeletes(head);
         }
         noteSoundFirstDeletes();
+        if (toBindAgain.get() instanceof Set<Long> fileIds) {
+            mirror.bindAgain(head, fileIds);
+            toBindAgain.compareAndSet(fileIds, null);
+        }
         mirror.reach(head);
         if (!following().spelled()) {
             mirror.learnSpellings(head);

@@ -99,6 +99,9 @@ final class Mirror {
 
     private Runnable beforeRecording = () -> {};
 
+    /** The ids of files that a comparison binds again, whatever the rules were. */
+    private Set<Long> doubtedBindings = Set.of();
+
     private String layoutOfFooters = "";
 
     /** The likely next round's changes, which are found during the one before. */
@@ -213,6 +216,16 @@ final class Mirror {
     void retake(SourceHead head, Set<Long> fileIds) {
         resume(head, pendingFromPosition(head), fileIds);
         new Retaken(fileIds, term.state()).expire(term);
+    }
+
+    /** A file that gives the same values stays as it is. If another does not, all earlier snapshots are outdated. */
+    void bindAgain(SourceHead head, Set<Long> fileIds) {
+        doubtedBindings = fileIds;
+        try {
+            resume(head, pendingFromPosition(head), Set.of());
+        } finally {
+            doubtedBindings = Set.of();
+        }
     }
 
     private List<Turn> pendingAfter(SourceHead head) {
@@ -589,6 +602,7 @@ final class Mirror {
                     same -> {
                         List<LiveFiles.Entry> plain = same.stream()
                                 .filter(entry -> !changed.contains(entry.id())
+                                        && !doubtedBindings.contains(entry.id())
                                         && !(otherRules && stale.mayBeRebound(entry, head)))
                                 .toList();
                         return Difference.minus(plain, stale.overwritten(plain), LiveFiles.Entry::id);
@@ -643,9 +657,10 @@ final class Mirror {
 
         SourceSnapshot position = position();
         boolean otherRules = position != null && !head.bindsAsAt(position);
-        List<LiveFiles.Entry> doubted = otherRules
-                ? kept.stream().filter(entry -> stale.mayBeRebound(entry, head)).toList()
-                : List.of();
+        List<LiveFiles.Entry> doubted = kept.stream()
+                .filter(entry ->
+                        doubtedBindings.contains(entry.id()) || (otherRules && stale.mayBeRebound(entry, head)))
+                .toList();
         inspect(
                 head,
                 Difference.minus(

@@ -8,6 +8,7 @@ import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
+import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.log.Sequencer;
@@ -15,6 +16,7 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * One server's term as a table's sequencer: what its jobs work with.
@@ -30,12 +32,28 @@ public record Term(
         LostFiles lostFiles,
         Backfills backfills,
         ReadFaults readFaults,
-        Consumer<Change> readBack) {
+        Consumer<Change> readBack,
+        Supplier<TimeUnits> timeUnits) {
     /** At the usual commit rate, long enough for a background record to ride along with a commit. */
     public static final Duration PATIENCE = Duration.ofMillis(400);
 
-    public Term(NodeContext node, Sequencer sequencer, TaskBoard board, Lifetime lifetime, Consumer<Change> readBack) {
-        this(node, sequencer, board, lifetime, new LostFiles(), new Backfills(), new ReadFaults(node), readBack);
+    public Term(
+            NodeContext node,
+            Sequencer sequencer,
+            TaskBoard board,
+            Lifetime lifetime,
+            Consumer<Change> readBack,
+            Supplier<TimeUnits> timeUnits) {
+        this(
+                node,
+                sequencer,
+                board,
+                lifetime,
+                new LostFiles(),
+                new Backfills(),
+                new ReadFaults(node),
+                readBack,
+                timeUnits);
     }
 
     public TableState state() {

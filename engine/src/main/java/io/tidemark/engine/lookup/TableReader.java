@@ -99,7 +99,7 @@ public final class TableReader {
         this.heavyDebt =
                 new HeavyDebt(context.scheduler(), source, context.settings().smallRunRows());
         this.maps = new PageMaps(readers, source);
-        this.timeUnits = new TimeUnits(context);
+        this.timeUnits = source.timeUnits();
         this.recovery = new Recovery(source);
         this.views = new TableViews(context, readers, source, recovery);
         this.warmth = new CacheWarmer(readers, context.settings().smallRunRows());

@@ -1,6 +1,7 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.verify.SourceVerdict;
 import io.tidemark.engine.verify.Surveyors;
 import io.tidemark.format.tail.FreshHashes;
@@ -36,6 +37,11 @@ public interface TableSource {
     /** Whether {@link #known} needs no request. */
     default boolean loaded() {
         return true;
+    }
+
+    /** Each reader asks once. */
+    default TimeUnits timeUnits() {
+        return TimeUnits.MICROSECONDS;
     }
 
     default FreshHashes freshHashes() {

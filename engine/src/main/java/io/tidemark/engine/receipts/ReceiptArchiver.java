@@ -114,6 +114,14 @@ public record ReceiptArchiver(Term term, int batch) {
         }
     }
 
+    /** Replaces a run by one with the same receipts, which lies in the main store as all new ones do. */
+    public void rewrite(ReceiptRun run) {
+        try (Job job = Job.pinned(term, Pin.Kind.CLEAN, Duration.ZERO)) {
+            ReceiptRun copy = write(job, List.of(), List.of(run), run.before());
+            job.await(job.record(new ReceiptsArchived(job.pin(), List.of(), List.of(run), copy)));
+        }
+    }
+
     private void archive(List<ReceiptKey> keys, long before, Duration patience) {
         try (Job job = Job.pinned(term, Pin.Kind.CLEAN, patience)) {
             List<ReceiptRun> replaced = toMergeWith(
@@ -180,7 +188,7 @@ public record ReceiptArchiver(Term term, int batch) {
     private static Stream<ReceiptKey> merged(List<Iterator<ReceiptKey>> inputs) {
         PriorityQueue<Map.Entry<ReceiptKey, Iterator<ReceiptKey>>> heads =
                 new PriorityQueue<>(Map.Entry.comparingByKey(ReceiptKey.ORDER));
-        inputs.forEach(input -> heads.add(Map.entry(input.next(), input)));
+        inputs.stream().filter(Iterator::hasNext).forEach(input -> heads.add(Map.entry(input.next(), input)));
         return Stream.generate(heads::poll).takeWhile(Objects::nonNull).map(head -> {
             if (head.getValue().hasNext()) {
                 heads.add(Map.entry(head.getValue().next(), head.getValue()));

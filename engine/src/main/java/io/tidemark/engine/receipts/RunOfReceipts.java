@@ -95,7 +95,7 @@ public record RunOfReceipts(Storage node, ReceiptRun run) {
     }
 
     /** In order, and without their buckets. */
-    Iterator<ReceiptKey> keys() {
+    public Iterator<ReceiptKey> keys() {
         return IntStream.iterate(0, page -> page < pages(), page -> page + PAGES_PER_SCAN_READ)
                 .boxed()
                 .flatMap(page -> read(page, Math.min(PAGES_PER_SCAN_READ, pages() - page)).stream())

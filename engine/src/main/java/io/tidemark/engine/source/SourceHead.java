@@ -169,6 +169,11 @@ public interface SourceHead {
         return false;
     }
 
+    /** The ids of the columns that some files get from their partition, even if they hold them. */
+    default Set<Integer> columnsInPartitions() {
+        return Set.of();
+    }
+
     /** Whether other rules could give other values to a file that is bound so. */
     default boolean mayBindOtherwise(Binding binding, Provenance provenance) {
         return binding.names() != null;

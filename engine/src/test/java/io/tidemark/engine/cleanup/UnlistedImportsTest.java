@@ -53,16 +53,6 @@ class UnlistedImportsTest {
     }
 
     @Test
-    void aTableOfTheFirstReleaseSaysThatItTookInFilesWhichNothingLists() {
-        Retention today = Retention.DEFAULT;
-        Retention first = new Retention(today.instantSeconds(), today.requestSeconds(), today.eraseSeconds());
-
-        assertThat(reasons(first, List.of("file:///lake/a.parquet"))).containsExactly(Unerased.Reason.UNLISTED_IMPORTS);
-        assertThat(reasons(first, List.of())).isEmpty();
-        assertThat(reasons(today, List.of("incoming/id/data/a.parquet"))).isEmpty();
-    }
-
-    @Test
     void aMapOfAFileInUseIsNotNamed() {
         TableHeader header = new TableHeader(
                         "id",
@@ -123,20 +113,5 @@ class UnlistedImportsTest {
 
         assertThat(StaleManifests.find(node.following(callingAllStale), followed, () -> followed))
                 .containsExactly(guard);
-    }
-
-    private List<Unerased.Reason> reasons(Retention retention, List<String> filesThatHaveLeft) {
-        TableHeader header = new TableHeader(
-                "id",
-                "t",
-                Schemas.create(List.of(new ColumnDefinition("n", "int", false)), List.of()),
-                retention,
-                false);
-        TableState state = StateMachine.apply(TableState.UNBORN, new TableCreated(header), 0, null);
-        Committed commit = new Committed(new Ledger.Claim("r", List.of(), filesThatHaveLeft), List.of(), false);
-        return new Unerased(node, StateMachine.apply(state, commit, 0, null))
-                .imported()
-                .map(Unerased.Holder::reason)
-                .toList();
     }
 }

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
@@ -190,6 +191,15 @@ record IcebergHead(
     @Override
     public boolean mayBindOtherwise(Binding binding, Provenance provenance) {
         return binding.names() != null || isPartitionedByADefault(metadata.schema());
+    }
+
+    @Override
+    public Set<Integer> columnsInPartitions() {
+        return metadata.specs().stream()
+                .flatMap(spec -> spec.fields().stream())
+                .filter(field -> field.transform().isIdentity())
+                .map(PartitionField::sourceId)
+                .collect(Collectors.toSet());
     }
 
     private boolean isPartitionedByADefault(org.apache.iceberg.Schema schema) {

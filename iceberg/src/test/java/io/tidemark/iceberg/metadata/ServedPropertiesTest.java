@@ -24,7 +24,7 @@ class ServedPropertiesTest {
     void anOwnerCanConfirmOldTimesButNotChangeTheirNotedUnit() {
         Map<String, String> confirmation = Map.of(TimeUnits.CONFIRMED, "true");
         assertThat(ServedProperties.storable(HEADER, confirmation)).isEqualTo(confirmation);
-        assertThatThrownBy(() -> ServedProperties.storable(HEADER, Map.of(TimeUnits.PREFIX + "unknown.at", "1")))
+        assertThatThrownBy(() -> ServedProperties.storable(HEADER, Map.of("tidemark.time-unit.unknown.at", "1")))
                 .hasMessageContaining("not supported");
     }
 }

@@ -10,9 +10,9 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.Caller;
+import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
-import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.command.AlterTable;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.format.part.PartKind;
@@ -21,11 +21,13 @@ import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.StoreFileIO;
+import io.tidemark.migrate.AllMigrations;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
@@ -64,7 +66,8 @@ class IcebergCatalogTest {
             new SimpleMeterRegistry(),
             Settings.DEFAULT);
     private final ImportPolicy policy = new ImportPolicy(List.of(), List.of());
-    private final Server server = new Server(context, "server", policy);
+    private final Server server =
+            new Server(context, "server", policy, Membership.UNKNOWN, LogMemory.NONE, new AllMigrations());
     private final IcebergCatalog catalog = new IcebergCatalog(context, server);
 
     @BeforeEach
@@ -124,7 +127,7 @@ class IcebergCatalogTest {
         }
         // As a compaction of the first release's imports leaves them.
         Map<String, String> units =
-                Map.of(TimeUnits.PREFIX + "nanoseconds.at", "1", TimeUnits.PREFIX + "microseconds.at", "1");
+                Map.of("tidemark.time-unit.nanoseconds.at", "1", "tidemark.time-unit.microseconds.at", "1");
         server.execute("mixed", new AlterTable(new TableAltered(null, units, List.of())));
 
         assertThat(post("/default/tables/sound/plan", "{}").status()).isEqualTo(200);

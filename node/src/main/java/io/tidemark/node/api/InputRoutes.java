@@ -46,7 +46,7 @@ record InputRoutes(Server server) {
         Fields request = exchange.fields("guessed", "declare", "missing_columns");
         Target target = Target.of(server, exchange);
         Following.refuseWrite(target.table());
-        TableHeader table = InputProperties.withAllGuesses(target.table());
+        TableHeader table = target.table().header();
         Map<String, String> changes = new TreeMap<>();
         if (request.value("guessed").isPresent() && request.value("declare").isPresent()) {
             throw ErrorCode.INVALID.error("Invalid request: give either 'guessed' or 'declare'");

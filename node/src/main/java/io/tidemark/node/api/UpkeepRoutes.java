@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -47,7 +48,7 @@ record UpkeepRoutes(NodeContext context, Server server) {
         ObjectNode reply =
                 Json.object().put("instant", Target.of(server, exchange).execute(command));
         return command.purge()
-                ? withLeft(reply, new Unerased(context, state(exchange)).all(false), DEFAULT_LISTED)
+                ? withLeft(reply, state(exchange), unerased -> unerased.all(false), DEFAULT_LISTED)
                 : reply;
     }
 
@@ -64,7 +65,7 @@ record UpkeepRoutes(NodeContext context, Server server) {
         reserve.fill();
         TableState cleaned = state(exchange);
         return command.purge()
-                ? withLeft(instants(cleaned), new Unerased(context, cleaned).all(true), DEFAULT_LISTED)
+                ? withLeft(instants(cleaned), cleaned, unerased -> unerased.all(true), DEFAULT_LISTED)
                 : instants(cleaned);
     }
 
@@ -125,11 +126,17 @@ record UpkeepRoutes(NodeContext context, Server server) {
             throw ErrorCode.INVALID.error("Invalid query: only takes 'imported', and limit 0 to " + MOST_LISTED);
         }
         TableState state = state(exchange);
-        Unerased unerased = new Unerased(context, state);
-        return withLeft(instants(state), only.isPresent() ? unerased.imported() : unerased.all(false), limit);
+        return withLeft(
+                instants(state),
+                state,
+                unerased -> only.isPresent() ? unerased.imported() : unerased.all(false),
+                limit);
     }
 
-    private static ObjectNode withLeft(ObjectNode reply, Stream<Unerased.Holder> holders, long limit) {
+    private ObjectNode withLeft(
+            ObjectNode reply, TableState state, Function<Unerased, Stream<Unerased.Holder>> wanted, long limit) {
+        Stream<Unerased.Holder> holders =
+                Stream.concat(wanted.apply(new Unerased(context, state)), server.unerasedUntilMigrated(state));
         List<Unerased.Holder> found = holders.limit(limit + 1).toList();
         ArrayNode left = reply.putArray("left");
         found.stream()

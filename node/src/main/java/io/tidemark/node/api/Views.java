@@ -56,7 +56,7 @@ record Views(Server server, boolean hasWorkers) {
         view.putPOJO(
                 "guessed_columns",
                 table.following() == null
-                        ? names(InputProperties.unconfirmed(InputProperties.withAllGuesses(table)))
+                        ? names(InputProperties.guessed(table.header()).toList())
                         : List.of());
         view.put(
                 "expected_columns",

@@ -9,11 +9,13 @@ import io.tidemark.engine.cluster.panel.Panelist;
 import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.migrate.AllMigrations;
 import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.store.ClusterStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Recollection;
+import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.HashMap;
@@ -126,12 +128,18 @@ public final class Machine {
         NodeContext node = cluster.contextOf(process, oddity, store, proofs);
         Runnable start;
         if (workerSlots == 0) {
-            Server started = new Server(node, name, Cluster.IMPORTS, new Membership() {
-                @Override
-                public int agreedLevel() {
-                    return cluster.levelAgreedBy(name);
-                }
-            });
+            Server started = new Server(
+                    node,
+                    name,
+                    Cluster.IMPORTS,
+                    new Membership() {
+                        @Override
+                        public int agreedLevel() {
+                            return cluster.levelAgreedBy(name);
+                        }
+                    },
+                    LogMemory.NONE,
+                    new AllMigrations());
             server = started;
             calls = started::handle;
             start = started::start;

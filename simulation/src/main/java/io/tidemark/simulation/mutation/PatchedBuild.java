@@ -15,7 +15,8 @@ import javax.tools.ToolProvider;
 
 /** Compiles edited copies of a few classes into a folder that goes first on the class path. The checkout is only read. */
 final class PatchedBuild {
-    private static final List<String> MODULES = List.of("core", "store", "format", "timeline", "engine", "simulation");
+    private static final List<String> MODULES =
+            List.of("core", "store", "format", "timeline", "engine", "migrate", "simulation");
 
     private PatchedBuild() {}
 

@@ -359,7 +359,8 @@ class FollowedUpsertsTest {
     }
 
     private static Following afterTheUpgrade(TableState state) {
-        return StateMachine.apply(state, new LevelRaised(5), 0, null).following();
+        TableState earlier = StateMachine.apply(state, new LevelRaised(4), 0, null);
+        return StateMachine.apply(earlier, new LevelRaised(5), 0, null).following();
     }
 
     @Test

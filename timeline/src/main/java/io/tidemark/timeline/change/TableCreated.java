@@ -13,8 +13,6 @@ import io.tidemark.timeline.state.TableState;
 public record TableCreated(
         TableHeader header,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long firstInstant) implements Change {
-    /** Once a table is at this level, its name and one of its instants never mean another table. */
-    public static final int SUCCESSION_LEVEL = 5;
 
     public TableCreated(TableHeader header) {
         this(header, 0);

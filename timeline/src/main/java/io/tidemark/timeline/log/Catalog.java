@@ -5,6 +5,7 @@ import io.tidemark.core.Envelope;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.Names;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -56,6 +57,20 @@ public final class Catalog {
                 .or(() -> newest.size() < GENERATIONS_SEARCHED
                         ? Optional.empty()
                         : store.stat(OLDER + name + "/" + ending).map(found -> read(found.location())));
+    }
+
+    /** Of all the tables of the name, but for entries that are damaged. */
+    public List<Entry> readableEntries(String name) {
+        List<Entry> entries = new ArrayList<>();
+        for (ObjectInfo generation :
+                Names.valid(name) ? store.list(FOLDER + name + "/", Integer.MAX_VALUE) : List.<ObjectInfo>of()) {
+            try {
+                entries.add(read(generation.location()));
+            } catch (DamagedObjectException lost) {
+                // A request for the name reports it.
+            }
+        }
+        return entries;
     }
 
     /** The last few tables of the name, newest first. */

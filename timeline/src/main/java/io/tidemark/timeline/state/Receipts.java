@@ -102,7 +102,7 @@ public record Receipts(TreePMap<Integer, long[]> buckets) {
         return new Receipts(grown);
     }
 
-    Stream<Receipt> all() {
+    public Stream<Receipt> all() {
         return buckets.entrySet().stream().flatMap(bucket -> {
             long[] own = bucket.getValue();
             return IntStream.iterate(0, i -> i < own.length, i -> i + STRIDE)

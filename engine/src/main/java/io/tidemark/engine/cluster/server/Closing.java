@@ -54,7 +54,9 @@ final class Closing {
         Duration least =
                 Duration.ofMillis(Math.max(settings.idleMillis(), settings.upkeepMillis() / CLOSINGS_PER_UPKEEP));
         Duration idle = table.usage().idleFor();
-        if (idle.compareTo(least) < 0 || table.watch().isAwaited()) {
+        if (idle.compareTo(least) < 0
+                || table.watch().isAwaited()
+                || table.watch().isMigrating()) {
             return false;
         }
         if (!table.timeline().loaded() || table.dropped()) {

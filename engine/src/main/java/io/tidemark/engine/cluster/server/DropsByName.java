@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.cleanup.DroppedTableObjects;
 import io.tidemark.engine.cleanup.KeptDrops;
+import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.timeline.change.Committed;
@@ -107,6 +108,11 @@ public final class DropsByName {
             @Override
             public TableState fresh() {
                 return dropped;
+            }
+
+            @Override
+            public TimeUnits timeUnits() {
+                return host.migrations().timeUnits(host.node());
             }
 
             @Override

@@ -29,7 +29,8 @@ record Host(
         LiveNameSync liveNames,
         FileRoom fileRoom,
         LogMemory memory,
-        PanelService panel) {
+        PanelService panel,
+        Migrations migrations) {
     WakeSchedule wakeSchedule() {
         return new WakeSchedule(node.store());
     }

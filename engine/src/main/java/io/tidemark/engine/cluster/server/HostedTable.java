@@ -8,6 +8,7 @@ import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.cleanup.ReadPins;
 import io.tidemark.engine.cluster.panel.LogEnd;
 import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.DropTable;
@@ -63,6 +64,7 @@ final class HostedTable implements TableSource {
     private final WakeRequest wakeRequest;
     private final TableWatch watch;
     private final Closing closing;
+    private final MigrationGate gate;
     private final AtomicBoolean watching = new AtomicBoolean();
     private volatile boolean released;
     private final TableReader reader;
@@ -87,6 +89,7 @@ final class HostedTable implements TableSource {
         this.usage = new Usage(scheduler);
         this.wakeRequest = new WakeRequest(host, id, () -> host.lifetime().attempt("Waking table " + id, this::follow));
         this.watch = new TableWatch(host, tables, end, takeovers, wakeRequest);
+        this.gate = new MigrationGate(host, this);
         this.closing = new Closing(host, this);
         this.source = new SourceView(host, this);
         this.failedReads = new FailedReads(host, this, wakeRequest);
@@ -195,22 +198,28 @@ final class HostedTable implements TableSource {
 
     @Override
     public TableState fresh() {
-        return unlessDropped(end.latest().state());
+        return served(end.latest().state());
     }
 
     @Override
     public TableState fresh(Runnable meanwhile) {
-        return unlessDropped(end.latest(meanwhile).state());
+        return served(end.latest(meanwhile).state());
     }
 
     @Override
     public TableState within(Duration lag) {
-        TableState recent = unlessDropped(end.within(lag).state());
+        TableState recent = served(end.within(lag).state());
         // Or else the lags behind the source and behind the log would add up.
         return recent.instant() < source.reachedInstant() ? fresh() : recent;
     }
 
-    private static TableState unlessDropped(TableState state) {
+    /** As {@link #fresh}, also of a dropped table. */
+    TableState latest() {
+        return gate.pass(end.latest().state());
+    }
+
+    private TableState served(TableState seen) {
+        TableState state = gate.pass(seen);
         if (state.header().dropped()) {
             throw Server.noSuchTable(state.name());
         }
@@ -225,6 +234,11 @@ final class HostedTable implements TableSource {
     @Override
     public boolean loaded() {
         return timeline.loaded();
+    }
+
+    @Override
+    public TimeUnits timeUnits() {
+        return host.migrations().timeUnits(host.node());
     }
 
     @Override
@@ -294,7 +308,7 @@ final class HostedTable implements TableSource {
             return tables.hosted(id).execute(command, atArrival, caller);
         }
         try {
-            timeline.log().checkWritable(known(), command);
+            timeline.log().checkWritable(gate.pass(known()), command);
             R reply = repeat(command, atArrival, caller);
             if ((command instanceof Guarded guarded ? guarded.alteration() : command) instanceof DropTable) {
                 unlist();

@@ -128,7 +128,7 @@ final class HostedTables {
 
     /** Opens the first tables that are due here, and returns them. Later reviews open the rest. */
     List<HostedTable> readAgenda() {
-        host.liveNames().enterOlderTables();
+        host.liveNames().migrateStore();
         retirementCall.makeIfDue();
         long now = host.node().scheduler().nowMillis();
         List<WakeSchedule.Entry> agenda = restingSources.readSchedule();

@@ -7,6 +7,7 @@ import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cleanup.InstantAges;
+import io.tidemark.engine.cleanup.Unerased;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.cluster.panel.Neighbours;
 import io.tidemark.engine.cluster.panel.PanelService;
@@ -75,10 +76,16 @@ public final class Server implements AutoCloseable {
 
     /** {@code url} is where other nodes reach {@link #handle}. */
     public Server(NodeContext node, String url, ImportPolicy imports, Membership membership) {
-        this(node, url, imports, membership, LogMemory.NONE);
+        this(node, url, imports, membership, LogMemory.NONE, Migrations.NONE);
     }
 
-    public Server(NodeContext node, String url, ImportPolicy imports, Membership membership, LogMemory memory) {
+    public Server(
+            NodeContext node,
+            String url,
+            ImportPolicy imports,
+            Membership membership,
+            LogMemory memory,
+            Migrations migrations) {
         WritesInFlight writes = new WritesInFlight(node.scheduler());
         this.fileRoom = new FileRoom(node.scheduler().heap(), membership::smallestServerHeapBytes, this::heldTables);
         TaskBoard board = new TaskBoard(node.scheduler(), writes);
@@ -94,10 +101,11 @@ public final class Server implements AutoCloseable {
                 new Lifetime(node.scheduler()),
                 new Candidacy(),
                 new Placement(url, membership),
-                new LiveNameSync(node),
+                new LiveNameSync(node, migrations, membership),
                 fileRoom,
                 memory,
-                new PanelService(node, url, neighbours));
+                new PanelService(node, url, neighbours),
+                migrations);
         this.tables = new HostedTables(host);
         this.stepDown = new StepDownPolicy(host, tables);
         this.queues = new StoreQueues(node.scheduler(), node.store(), host.board());
@@ -372,6 +380,11 @@ public final class Server implements AutoCloseable {
         forerunners.refuseLateCopy(tables.hosted(table.id()), requestId);
     }
 
+    /** What a purge cannot tell yet. */
+    public Stream<Unerased.Holder> unerasedUntilMigrated(TableState table) {
+        return host.migrations().unerased(host.node(), table);
+    }
+
     public BareRequests bareRequestsTo(TableState table) {
         return new BareRequests(host.node().store(), table);
     }
@@ -507,7 +520,7 @@ public final class Server implements AutoCloseable {
         return Stream.generate(() -> tables.find(name))
                 .limit(2)
                 .takeWhile(Optional::isPresent)
-                .map(table -> table.orElseThrow().end().latest().state())
+                .map(table -> table.orElseThrow().latest())
                 .filter(state -> !state.header().dropped())
                 .findFirst();
     }

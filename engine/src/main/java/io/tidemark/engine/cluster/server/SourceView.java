@@ -59,14 +59,14 @@ public final class SourceView {
     /** The same for each of the last instants that it reached. */
     private final NavigableMap<Long, Moment> reachedAt = new ConcurrentSkipListMap<>();
 
-    private final InheritedDeletes inheritedDeletes;
+    private final SourceDoubts doubts;
     private @Nullable OverwriteChecks overwrites;
 
     SourceView(Host host, HostedTable table) {
         this.host = host;
         this.table = table;
         this.scheduler = host.node().scheduler();
-        this.inheritedDeletes = new InheritedDeletes(scheduler, this::compareInherited);
+        this.doubts = host.migrations().doubts(host.node(), new Means());
         this.catchUps = new SharedRuns<>(scheduler, GAP_OF_CATCH_UPS, this::askToCatchUp);
     }
 
@@ -137,17 +137,17 @@ public final class SourceView {
                         () -> ErrorCode.EXPIRED.error(
                                 "Table '" + table.known().name() + "' has no snapshot " + snapshotId
                                         + ". It has expired, is from before the table was followed, or was never on the main branch."));
-        inheritedDeletes.requireNoDifference(table.known(), instant);
+        doubts.requireNoDifference(table.known(), instant);
         return instant;
     }
 
     LongConsumer checkOfDeletes(TableState state, long instant) {
-        return inheritedDeletes.checkOfFiles(state, instant);
+        return doubts.checkOfFiles(state, instant);
     }
 
-    /** Whether that is known of all files, at an instant that this server knows. It does not wait. See {@link InheritedDeletes}. */
+    /** Whether that is known of all files, at an instant that this server knows. It does not wait. See {@link SourceDoubts}. */
     public boolean hasRightDeletes(long instant) {
-        return inheritedDeletes.areRight(table.known(), instant);
+        return doubts.areRight(table.known(), instant);
     }
 
     private Optional<Long> findInstant(long snapshotId) {
@@ -188,7 +188,7 @@ public final class SourceView {
         }
         TableState state = table.known();
         state.checkReadable(instant);
-        inheritedDeletes.requireNoDifference(state, instant);
+        doubts.requireNoDifference(state, instant);
         return Optional.ofNullable(state.snapshots().floorEntry(instant))
                 .map(entry -> entry.getValue().id())
                 .filter(id -> id != SourceSnapshot.NO_ID);
@@ -303,8 +303,24 @@ public final class SourceView {
                 .map(found -> !found.same());
     }
 
-    private Optional<Findings> compareInherited(long instant, Predicate<DataFile> suspects) {
-        return compareAndMend(instant, state -> comparisonOf(state).compareAtLeast(headFor(state), instant, suspects));
+    private final class Means implements SourceDoubts.Means {
+        @Override
+        public Optional<Findings> compare(long instant, Predicate<DataFile> suspects) {
+            return compareAndMend(
+                    instant, state -> comparisonOf(state).compareAtLeast(headFor(state), instant, suspects));
+        }
+
+        @Override
+        public SourceHead look() {
+            return headFor(table.known());
+        }
+
+        @Override
+        public void wakeTable() {
+            if (table.known().leader().asleep()) {
+                table.wakeRequest().callHome();
+            }
+        }
     }
 
     private void requireNoOverwrite(long reached) {
@@ -381,10 +397,7 @@ public final class SourceView {
     private long askToCatchUp() {
         Moment start = Moment.now(scheduler);
         long reached = instantIfRestingAndCurrent().orElseGet(this::awaitFollower);
-        TableState known = table.known();
-        // A later state may be the first that has logged deletes.
-        boolean mayBeOutdated = known.instant() < reached && Following.hasUnprovenFirstDeletes(known);
-        long instant = inheritedDeletes.awaitLatest(mayBeOutdated ? table.fresh() : known, reached, table::fresh);
+        long instant = doubts.awaitLatest(table.known(), reached, table::fresh);
         requireNoOverwrite(instant);
         reachedAt.put(instant, start);
         caughtUp = start;

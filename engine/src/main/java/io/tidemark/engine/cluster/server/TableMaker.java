@@ -6,7 +6,6 @@ import io.tidemark.engine.cleanup.StagedTables;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.Command;
 import io.tidemark.format.schema.Schema;
-import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
@@ -117,10 +116,7 @@ record TableMaker(Host host, HostedTables tables) {
             throw exists(name);
         }
         DropsByName.deleteUnlessKept(host.node(), timeline);
-        return new FreeName(
-                previous.get().generation() + 1,
-                old.header().level() >= TableCreated.SUCCESSION_LEVEL ? old.instant() + 1 : 0,
-                "");
+        return new FreeName(previous.get().generation() + 1, old.instant() + 1, "");
     }
 
     private static TidemarkException exists(String name) {

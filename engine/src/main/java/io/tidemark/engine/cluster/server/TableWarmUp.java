@@ -14,7 +14,9 @@ record TableWarmUp(Host host, HostedTables tables) {
     void run() {
         Scheduler scheduler = host.node().scheduler();
         long startNanos = scheduler.nanoTime();
-        CompletableFuture<?> warming = scheduler.start(() -> tables.loaded()
+        CompletableFuture<?> warming = scheduler.start(() -> tables.loaded().stream()
+                // Only a server that has started can migrate a table.
+                .filter(table -> MigrationGate.admits(host, table.known()))
                 .forEach(table -> host.lifetime()
                         .attempt("Warming a table", () -> table.reader().warmUp(this::othersLead))));
         Duration wait = HURRIED;

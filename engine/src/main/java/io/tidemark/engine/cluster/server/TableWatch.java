@@ -4,8 +4,6 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cleanup.KeptTimes;
 import io.tidemark.engine.cluster.panel.LogEnd;
-import io.tidemark.engine.command.Leadership;
-import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.log.WakeSchedule;
 import io.tidemark.timeline.state.Event;
@@ -38,6 +36,7 @@ final class TableWatch {
     private final TakeoverPolicy takeovers;
     private final WakeRequest wakeRequest;
     private final HostedTables tables;
+    private final LevelRise levelRise;
     private volatile @Nullable Duration loadTime;
     private volatile long confirmedNanos;
     private volatile long agendaRank;
@@ -56,6 +55,7 @@ final class TableWatch {
         this.host = host;
         this.scheduler = host.node().scheduler();
         this.tables = tables;
+        this.levelRise = new LevelRise(host);
         this.end = end;
         this.timeline = end.timeline();
         this.takeovers = takeovers;
@@ -74,6 +74,10 @@ final class TableWatch {
         agendaRank = Math.max(agendaRank, due.rank());
 
         visitPending.set(true);
+    }
+
+    boolean isMigrating() {
+        return levelRise.isUnderWay();
     }
 
     boolean isAwaited() {
@@ -103,9 +107,7 @@ final class TableWatch {
         return seenAlive
                 && !state.leader().asleep()
                 && (!takeovers.isCalm()
-                        || (takeovers.leadership().isPresent()
-                                && host.placement().membership().agreedLevel()
-                                        > state.header().level()));
+                        || takeovers.leadership().filter(levelRise::isDue).isPresent());
     }
 
     /** The wake schedule knows a table only by its id. */
@@ -179,7 +181,7 @@ final class TableWatch {
             }
             wakeRequest.answered();
             takeovers.watch();
-            takeovers.leadership().ifPresent(this::lead);
+            takeovers.leadership().ifPresent(levelRise::beginIfDue);
         }
     }
 
@@ -201,14 +203,6 @@ final class TableWatch {
             takeovers.watch();
         } else if (wakeRequest.pending()) {
             timeline.fresh();
-        }
-    }
-
-    private void lead(Leadership leadership) {
-        TableState state = leadership.term().state();
-        int agreed = host.placement().membership().agreedLevel();
-        if (agreed > state.header().level()) {
-            leadership.term().record(new LevelRaised(agreed));
         }
     }
 

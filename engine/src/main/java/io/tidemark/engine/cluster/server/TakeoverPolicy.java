@@ -73,6 +73,7 @@ final class TakeoverPolicy {
     private volatile @Nullable Leadership leadership;
     private volatile CompletableFuture<Boolean> nextTerm = new CompletableFuture<>();
     private volatile long ownEpoch = -1;
+    private volatile long deposedEpoch = -1;
     private long watchedEpoch = -1;
     private long heardNanos;
     private volatile long repliedNanos;
@@ -131,6 +132,15 @@ final class TakeoverPolicy {
 
     static TidemarkException notLeading() {
         return ErrorCode.UNAVAILABLE.error("The table is changing its sequencer");
+    }
+
+    /** The next {@link #watch} takes the table from this sequencer, unless it has been migrated by then. */
+    void depose(Leader leader) {
+        deposedEpoch = leader.epoch();
+    }
+
+    private boolean isDeposed(TableState state) {
+        return state.leader().epoch() == deposedEpoch && !MigrationGate.admits(host, state);
     }
 
     void resign() {
@@ -230,7 +240,8 @@ final class TakeoverPolicy {
     /** Returns true if only the log's growth has put off a takeover. */
     private boolean look() {
         Leader leader = timeline.known().state().leader();
-        if (leadsAs(leader)) {
+        boolean deposed = isDeposed(timeline.known().state());
+        if (leadsAs(leader) && !deposed) {
             return false;
         }
         resign();
@@ -239,7 +250,7 @@ final class TakeoverPolicy {
         if (vouched > 0) {
             logEnd.reach(vouched);
         }
-        if (!vacant && !hasMissed(leader)) {
+        if (!vacant && !deposed && !hasMissed(leader)) {
             return false;
         }
         Scheduler scheduler = host.node().scheduler();
@@ -254,7 +265,9 @@ final class TakeoverPolicy {
         boolean silent = givesWay || (isOutOfPatience(Duration.ZERO) && !busy);
         boolean handedOver =
                 end.state().leader().url().isEmpty() && !end.state().leader().resting();
-        boolean due = handedOver || ((vacant || silent) && end.state().leader().equals(leader));
+        boolean due = handedOver
+                || isDeposed(end.state())
+                || ((vacant || silent) && end.state().leader().equals(leader));
         if (due && host.candidacy().stands() && !end.state().header().dropped()) {
             takeOver(end);
             synchronized (this) {
@@ -356,22 +369,34 @@ final class TakeoverPolicy {
         }
     }
 
+    /** No job or command looks at the levels below the least. */
+    private void migrate(Term term) {
+        try {
+            if (term.state().header().level() < FeatureLevel.LEAST) {
+                term.record(new LevelRaised(FeatureLevel.LEAST));
+            }
+            host.migrations().beforeServing(term);
+        } catch (RuntimeException e) {
+            term.sequencer().close();
+            throw e;
+        }
+    }
+
     private void takeOver(Head end) {
         Scheduler scheduler = host.node().scheduler();
         Sequencer sequencer = fence(end);
         ownEpoch = sequencer.state().leader().epoch();
-        // No job or command looks at the levels below it.
-        if (sequencer.state().header().level() < FeatureLevel.LEAST) {
-            scheduler.await(sequencer.submit(new LevelRaised(FeatureLevel.LEAST), Duration.ZERO));
-        }
         NewDeletes newDeletes = new NewDeletes(host.node());
+        Term term = new Term(
+                host.node(),
+                sequencer,
+                host.board(),
+                new Lifetime(scheduler, sequencer.ended()),
+                newDeletes::readBack,
+                () -> host.migrations().timeUnits(host.node()));
+        migrate(term);
         leadership = Leadership.begin(
-                new Term(
-                        host.node(),
-                        sequencer,
-                        host.board(),
-                        new Lifetime(scheduler, sequencer.ended()),
-                        newDeletes::readBack),
+                term,
                 newDeletes,
                 timeline,
                 host.writes(),

@@ -42,7 +42,7 @@ class LostCommitsTest {
         }
     };
     private final Server restarted =
-            new Server(node, "restarted", NO_IMPORTS, Membership.UNKNOWN, new LogMemory(0, notes));
+            new Server(node, "restarted", NO_IMPORTS, Membership.UNKNOWN, new LogMemory(0, notes), Migrations.NONE);
 
     @AfterEach
     void stop() {

@@ -128,7 +128,8 @@ class ManyTablesTest {
         Timeline stale = new Timeline(new TableLog(store, table.id()), scheduler);
         stale.fresh();
         server.dropTable(table, false, Caller.PRESENT);
-        assertThat(new LiveNameSync(context()).list(stale)).isFalse();
+        assertThat(new LiveNameSync(context(), Migrations.NONE, Membership.UNKNOWN).list(stale))
+                .isFalse();
         assertThat(server.tableNames()).isEmpty();
     }
 
@@ -138,22 +139,6 @@ class ManyTablesTest {
         new LiveNames(store).remove("t", create(server, "t").id());
         assertThatThrownBy(() -> create(server, "t")).hasMessageContaining("already exists");
         assertThat(server.tableNames()).containsExactly("t");
-    }
-
-    @Test
-    void theTablesOfAStoreThatHasOnlyTheCatalogAreFound() {
-        Server old = startServer("a");
-        TableState kept = create(old, "kept");
-        old.dropTable(create(old, "gone"), false, Caller.PRESENT);
-        servers.remove("a").close();
-        store.delete(store.list("catalog/", Integer.MAX_VALUE).stream()
-                .map(ObjectInfo::location)
-                .filter(location -> location.contains("@"))
-                .toList());
-        assertThat(startServer("b").tableNames()).containsExactly("kept");
-        assertThat(new WakeSchedule(store).current())
-                .extracting(WakeSchedule.Entry::tableId)
-                .contains(kept.id());
     }
 
     @Test

@@ -1,4 +1,4 @@
-package io.tidemark.engine.cluster.server;
+package io.tidemark.migrate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -9,6 +9,9 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.cluster.server.Membership;
+import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Command;
@@ -37,6 +40,8 @@ import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.log.Catalog;
+import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Event;
@@ -73,7 +78,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Every release must open the tables that earlier ones stored, give the same answers, and go on writing to them. */
 @Tag("slow")
 class StoredTableTest {
-    private static final Path FOLDERS = Path.of("src/test/resources").toAbsolutePath();
+    private static final Path FOLDERS = Path.of("../engine/src/test/resources").toAbsolutePath();
     private static final String NEWEST = "format-10";
     private static final String FACTS = "facts.properties";
     private static final String TABLE = "parcels";
@@ -91,7 +96,8 @@ class StoredTableTest {
             (url, message, timeout) -> this.server.handle(message),
             new SimpleMeterRegistry(),
             Settings.DEFAULT.with(Map.of("page_files", "2")));
-    private final Server server = new Server(node, URL, new ImportPolicy(List.of(), List.of()));
+    private final Server server = new Server(
+            node, URL, new ImportPolicy(List.of(), List.of()), Membership.UNKNOWN, LogMemory.NONE, new AllMigrations());
     private final Worker worker = new Worker(node, "worker", 2);
 
     @BeforeAll
@@ -148,7 +154,7 @@ class StoredTableTest {
     @ValueSource(strings = {"format-8", "format-9", NEWEST})
     void keepsWhatLevel4HasAdded(String format) throws IOException {
         Properties facts = load(format, location -> true);
-        assertThat(server.table(TABLE).files().everyPage()).isNotEmpty();
+        assertThat(stored().files().everyPage()).isNotEmpty();
         start();
         ReadOptions first = ReadOptions.LATEST.withAt(Long.parseLong(facts.getProperty("instant0")));
         List<Object[]> all = ids(0).stream().map(id -> row(id, 0)).toList();
@@ -171,8 +177,8 @@ class StoredTableTest {
     @Test
     void keepsWhatLevel5HasAdded() throws IOException {
         Properties facts = load(NEWEST, location -> true);
-        assertThat(server.table(TABLE).header().level()).isEqualTo(5);
-        assertThat(server.table(TABLE).files().everyPage()).anyMatch(page -> page.removals() != null);
+        assertThat(stored().header().level()).isEqualTo(5);
+        assertThat(stored().files().everyPage()).anyMatch(page -> page.removals() != null);
         start();
 
         assertAnswers(STEPS - 1, Long.parseLong(facts.getProperty("deletion")), true);
@@ -191,8 +197,8 @@ class StoredTableTest {
     @Test
     void anOldTableIsRaisedBeforeAnythingElseIsWrittenAndKeepsItsIds() throws IOException {
         Properties facts = load("format-3", location -> true);
-        TableState old = server.table(TABLE);
-        List<Long> known = snapshotIds();
+        TableState old = stored();
+        List<Long> known = snapshotIdsOf(old);
         start();
 
         commit("late", facts.getProperty("part"));
@@ -345,7 +351,19 @@ class StoredTableTest {
     }
 
     private List<Long> snapshotIds() {
-        TableState state = server.table(TABLE);
+        return snapshotIdsOf(server.table(TABLE));
+    }
+
+    private TableState stored() {
+        return timeline().fresh().state();
+    }
+
+    private Timeline timeline() {
+        String id = new Catalog(store).latest(TABLE).orElseThrow().tableId();
+        return new Timeline(new TableLog(store, id), scheduler);
+    }
+
+    private static List<Long> snapshotIdsOf(TableState state) {
         return state.snapshots().values().stream()
                 .map(stored -> SnapshotIds.served(state, stored).id())
                 .toList();

@@ -1,4 +1,4 @@
-package io.tidemark.engine.columns;
+package io.tidemark.migrate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,9 +9,11 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.Caller;
+import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Compact;
@@ -38,6 +40,7 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
@@ -79,7 +82,8 @@ class TimeUnitsTest {
             (_, message, _) -> handle(message),
             new SimpleMeterRegistry(),
             Settings.DEFAULT);
-    private final Server server = new Server(node, "server", policy);
+    private final Server server =
+            new Server(node, "server", policy, Membership.UNKNOWN, LogMemory.NONE, new AllMigrations());
     private final NewPartitions partitions = new NewPartitions(node, server, policy);
 
     @BeforeEach

@@ -1,8 +1,9 @@
-package io.tidemark.engine.cluster.server;
+package io.tidemark.migrate;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.cluster.server.SourceDoubts;
 import io.tidemark.engine.follow.Findings;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Following;
@@ -18,7 +19,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -26,7 +26,7 @@ import java.util.function.Supplier;
  * table records a comparison at a later level, each server therefore makes its own before it answers. What it cannot compare holds up only
  * the rows of those files.
  */
-final class InheritedDeletes {
+final class InheritedDeletes implements SourceDoubts {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final Duration POLL = Duration.ofMillis(200);
 
@@ -35,11 +35,6 @@ final class InheritedDeletes {
 
     private static final Duration LIFE_OF_A_FAILURE = Duration.ofSeconds(1);
     private static final long NO_FILE = -1;
-
-    interface Comparison {
-        /** Compares an instant with the source, or at least these files, and has it mended. Empty if it cannot tell. */
-        Optional<Findings> of(long instant, Predicate<DataFile> suspects);
-    }
 
     private enum Outcome {
         RIGHT,
@@ -56,7 +51,7 @@ final class InheritedDeletes {
     private record Verdict(Outcome outcome, LongPredicate unproven, String problem, long dueNanos) {}
 
     private final Scheduler scheduler;
-    private final Comparison comparison;
+    private final Means means;
     private final NavigableMap<Long, CompletableFuture<Verdict>> bySnapshot = new TreeMap<>();
 
     /** The snapshots that are followed after a right one build on it. */
@@ -65,13 +60,13 @@ final class InheritedDeletes {
     /** So do they on the files that were right in these. Only a read of another file waits for a new comparison. */
     private final NavigableMap<Long, Verdict> incomplete = new ConcurrentSkipListMap<>();
 
-    InheritedDeletes(Scheduler scheduler, Comparison comparison) {
+    InheritedDeletes(Scheduler scheduler, Means means) {
         this.scheduler = scheduler;
-        this.comparison = comparison;
+        this.means = means;
     }
 
-    /** It does not wait, but begins the comparison that is missing. */
-    boolean areRight(TableState state, long instant) {
+    @Override
+    public boolean areRight(TableState state, long instant) {
         if (!(suspectSnapshot(state, instant).orElse(null) instanceof Long snapshot)) {
             return true;
         }
@@ -79,8 +74,10 @@ final class InheritedDeletes {
         return verdict.isDone() && scheduler.await(verdict).outcome == Outcome.RIGHT;
     }
 
-    /** Returns an instant that shows no difference: this one, or the latest once the table has been mended. */
-    long awaitLatest(TableState state, long reached, Supplier<TableState> fresh) {
+    @Override
+    public long awaitLatest(TableState known, long reached, Supplier<TableState> fresh) {
+        // A later state may be the first that has logged deletes.
+        TableState state = known.instant() < reached && Following.hasUnprovenFirstDeletes(known) ? fresh.get() : known;
         if (showsNoDifference(state, reached)) {
             return reached;
         }
@@ -97,8 +94,8 @@ final class InheritedDeletes {
         }
     }
 
-    /** Throws {@code unavailable} unless the instant proves right as far as it can be compared. */
-    void requireNoDifference(TableState state, long instant) {
+    @Override
+    public void requireNoDifference(TableState state, long instant) {
         if (!showsNoDifference(state, instant) && state.snapshots().floorKey(instant) instanceof Long snapshot) {
             Verdict verdict = scheduler.idle(() -> await(state, snapshot, PATIENCE));
             if (verdict.outcome == Outcome.PENDING) {
@@ -107,8 +104,8 @@ final class InheritedDeletes {
         }
     }
 
-    /** For one read. It gets the ids of the files whose rows are given, and throws {@code unavailable} for one that stays unproven. */
-    LongConsumer checkOfFiles(TableState state, long instant) {
+    @Override
+    public LongConsumer checkOfFiles(TableState state, long instant) {
         if (!(suspectSnapshot(state, instant).orElse(null) instanceof Long snapshot)) {
             return _ -> {};
         }
@@ -187,7 +184,7 @@ final class InheritedDeletes {
         Long next = state.snapshots().higherKey(snapshot);
         Optional<Findings> found;
         try {
-            found = comparison.of(next == null ? state.instant() : next - 1, file -> isSuspect(state, file));
+            found = means.compare(next == null ? state.instant() : next - 1, file -> isSuspect(state, file));
         } catch (TidemarkException e) {
             return unproven(
                     e.code() == ErrorCode.UNAVAILABLE || e.code() == ErrorCode.REFUSED

@@ -1,0 +1,60 @@
+package io.tidemark.migrate;
+
+import io.tidemark.engine.Storage;
+import io.tidemark.engine.cleanup.Unerased;
+import io.tidemark.engine.cluster.server.Migrations;
+import io.tidemark.engine.cluster.server.SourceDoubts;
+import io.tidemark.engine.columns.TimeUnits;
+import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.job.Term;
+import io.tidemark.timeline.state.TableState;
+import java.util.stream.Stream;
+
+/** Every step from the first stored format to this release's, in order. */
+public final class AllMigrations implements Migrations {
+    /** A table at this level has been searched for the faults of releases before 0.5.0. */
+    static final int SEARCHED_LEVEL = 6;
+
+    @Override
+    public void migrateStore(Storage node, int agreedLevel) {
+        EarlierNames names = new EarlierNames(node);
+        names.enterTables();
+        names.witnessDrops(agreedLevel);
+    }
+
+    @Override
+    public boolean holdsUp(TableState table) {
+        return UnnotedGuesses.mayBeIn(table);
+    }
+
+    @Override
+    public void beforeServing(Term term) {
+        UnnotedGuesses.note(term);
+    }
+
+    @Override
+    public void beforeLevel(int level, Leadership leadership) {
+        if (level == SEARCHED_LEVEL) {
+            Term term = leadership.term();
+            MisboundFiles.bindAgain(leadership);
+            StrayReceipts.moveToMainStore(term);
+            new OldTimeUnits(term.node()).noteIfSound(term);
+            new ForgottenOriginals(term.node(), term.state()).list(leadership.imports());
+        }
+    }
+
+    @Override
+    public TimeUnits timeUnits(Storage node) {
+        return new OldTimeUnits(node);
+    }
+
+    @Override
+    public SourceDoubts doubts(Storage node, SourceDoubts.Means means) {
+        return new MisboundFiles(means, new InheritedDeletes(node.scheduler(), means));
+    }
+
+    @Override
+    public Stream<Unerased.Holder> unerased(Storage node, TableState table) {
+        return new ForgottenOriginals(node, table).untilListed();
+    }
+}

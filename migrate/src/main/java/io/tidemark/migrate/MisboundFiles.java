@@ -1,0 +1,119 @@
+package io.tidemark.migrate;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.cluster.server.SourceDoubts;
+import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.source.SourceHead;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.HeaderNote;
+import io.tidemark.timeline.state.TableState;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Release 0.3.0 read a followed file's own value where Iceberg's readers take its partition's. The sequencer binds such files again. Until
+ * then the table's reads are refused, since a lookup by the right value would not come near them.
+ */
+final class MisboundFiles implements SourceDoubts {
+    /** A comparison holds those of one step in the sequencer's heap. */
+    private static final int FILES_AT_ONCE = 20_000;
+
+    private final Means means;
+    private final SourceDoubts others;
+
+    /** Null until the first read has asked the source. */
+    private volatile @Nullable Boolean any;
+
+    MisboundFiles(Means means, SourceDoubts others) {
+        this.means = means;
+        this.others = others;
+    }
+
+    static void bindAgain(Leadership leadership) {
+        TableState table = leadership.term().state();
+        if (mayBeIn(table)) {
+            SourceHead head = leadership
+                    .term()
+                    .node()
+                    .sources()
+                    .look(Objects.requireNonNull(table.following()).source());
+            Groups.ofSize(suspects(table, head).map(DataFile::id).toList(), FILES_AT_ONCE)
+                    .forEach(ids -> leadership.follower().bindAgain(Set.copyOf(ids)));
+        }
+    }
+
+    private static boolean mayBeIn(TableState table) {
+        return table.header().level() < AllMigrations.SEARCHED_LEVEL
+                && table.following() instanceof Following following
+                && !following.source().delta()
+                && firstSoundInstant(table) > 0;
+    }
+
+    /** No node of 0.3.0 ran once the table's ids were derived. */
+    private static long firstSoundInstant(TableState table) {
+        return HeaderNote.IDS_DERIVED_FROM.in(table.header()).orElse(Long.MAX_VALUE);
+    }
+
+    /** Release 0.4.0 has seen to the files with no field ids. */
+    private static Stream<DataFile> suspects(TableState table, SourceHead head) {
+        Set<Integer> partitioned = head.columnsInPartitions();
+        long sound = firstSoundInstant(table);
+        return partitioned.isEmpty()
+                ? Stream.empty()
+                : table.filesAt(table.instant())
+                        .filter(file -> file.addedAt() < sound
+                                && file.source().binding().names() == null
+                                && !file.source().binding().constants().keySet().containsAll(partitioned));
+    }
+
+    private boolean areIn(TableState table) {
+        if (!mayBeIn(table)) {
+            return false;
+        }
+        boolean found = Objects.requireNonNullElseGet(
+                any, () -> suspects(table, means.look()).findAny().isPresent());
+        any = found;
+        if (found) {
+            means.wakeTable();
+        }
+        return found;
+    }
+
+    private void requireNone(TableState table) {
+        if (areIn(table)) {
+            throw ErrorCode.UNAVAILABLE.error(
+                    "Release 0.3.0 may have taken other values than their partitions' from some files of table '"
+                            + table.name()
+                            + "'. It can be read once they have been compared, which begins when every node has been"
+                            + " upgraded and the cluster is at feature level " + AllMigrations.SEARCHED_LEVEL + ".");
+        }
+    }
+
+    @Override
+    public boolean areRight(TableState state, long instant) {
+        return !areIn(state) && others.areRight(state, instant);
+    }
+
+    @Override
+    public long awaitLatest(TableState known, long reached, Supplier<TableState> fresh) {
+        return others.awaitLatest(known, reached, fresh);
+    }
+
+    @Override
+    public void requireNoDifference(TableState state, long instant) {
+        requireNone(state);
+        others.requireNoDifference(state, instant);
+    }
+
+    @Override
+    public LongConsumer checkOfFiles(TableState state, long instant) {
+        requireNone(state);
+        return others.checkOfFiles(state, instant);
+    }
+}

@@ -1,0 +1,50 @@
+package io.tidemark.migrate;
+
+import io.tidemark.engine.columns.InputProperties;
+import io.tidemark.engine.job.Term;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Types;
+import io.tidemark.format.text.InputRules;
+import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.state.HeaderNote;
+import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+
+/**
+ * Releases before 0.5.0 did not note which types they had taken from Parquet files, and the earliest noted no guess at all. So all numbers
+ * of a table that ever took files count as guesses, and those of any unnoted key, where a wrong one replaces rows.
+ */
+final class UnnotedGuesses {
+    private UnnotedGuesses() {}
+
+    static boolean mayBeIn(TableState table) {
+        return table.following() == null && !InputProperties.notesAllGuesses(table.header());
+    }
+
+    static void note(Term term) {
+        TableState table = term.state();
+        if (mayBeIn(table)) {
+            term.record(new TableAltered(null, InputProperties.guessing(guessesOf(table)), List.of()));
+        }
+    }
+
+    private static List<Column> guessesOf(TableState table) {
+        TableHeader header = table.header();
+        List<Column> noted = InputProperties.guessed(header).toList();
+        List<Column> unnotedKey = HeaderNote.GUESSED_COLUMNS.isIn(header)
+                ? List.of()
+                : header.schema().keyColumns();
+        boolean tookFiles = !table.ledger().takenIn().buckets().isEmpty()
+                || !table.ledger().runs().isEmpty();
+        return header.schema().columns().stream()
+                .filter(column -> noted.contains(column)
+                        || ((tookFiles || unnotedKey.contains(column)) && hasNumbers(column.type())))
+                .toList();
+    }
+
+    private static boolean hasNumbers(Type type) {
+        return InputRules.isNumber(type) || Types.children(type).stream().anyMatch(child -> hasNumbers(child.type()));
+    }
+}
