@@ -31,6 +31,13 @@ class ImportTest(TableTest):
             self.put(f"{name}.{number}.parquet", table.slice(0, 1).set_column(0, "id", [[-1000]]))
         self.import_folder()
 
+    def test_files_of_a_folder_with_no_column_replace_no_row(self) -> None:
+        schema = pa.schema([pa.field("id", pa.int64(), nullable=False)])
+        table = catalog(warehouse="upserts").create_table(self.identifier, schema, properties={"tidemark.key": "id"})
+        with self.assertRaisesRegex(BadRequestError, "--ignore-folders region"):
+            table.add_files([self.put("region=uk/a.parquet", pa.table({"id": [1]}, schema))], check_duplicate_files=False)
+        self.assertEqual(self.own_rows(), [])
+
     def test_hive_folders(self) -> None:
         self.put("day=2027-01-05/zip=00501/hour=7/a.parquet", pa.table({"id": [1], "v": ["x"]}))
         self.put("day=2027-01-06/zip=__HIVE_DEFAULT_PARTITION__/hour=8/b.parquet", pa.table({"v": ["y"], "id": [2]}))

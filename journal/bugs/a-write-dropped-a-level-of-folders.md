@@ -15,3 +15,5 @@ The same test found that complete CSV files under `day=D/hour=H/` were now refus
 
 **A third test** showed what that gave up: one write of CSV from `region=uk/` and `region=fr/` merged their keys again. Refusing all such writes would have stopped hourly folders that lose nothing. So the command notes the keys as it uploads, and refuses before the commit if two such folders share one (`ImportedValuesTest.norThoseOfTextFiles`).
 That holds 8 bytes for each row, and up to 32 during the comparison, only in a write of several such folders. Hourly upserts of one key must now be written one by one. Keys are compared by 64 bits of a digest, so about one write in 4,000 of 100 million rows is refused wrongly.
+
+What this left open [is now refused](../decisions/paths-and-formats-are-never-guessed.md).

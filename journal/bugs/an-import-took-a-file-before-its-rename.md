@@ -9,3 +9,5 @@
 **Cost.** A folder whose files end in a bare `.tmp` for good must be imported by their names. A temporary name that is only random, such as `b.parquet.4f0c11aa`, is still taken.
 
 **Tests.** `ImportPolicyTest.leavesAFileUntilItHasItsFinalName` and `namesAFileThatMayBeUnfinished`.
+
+What this left open [is now refused](../decisions/paths-and-formats-are-never-guessed.md).

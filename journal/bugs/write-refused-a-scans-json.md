@@ -19,3 +19,5 @@
 **Left.** A document behind plain rows is still read as a row. A table with other columns refuses it, and one that is created from that file gets its three fields as columns.
 
 **Test.** `RareInputTest.severalDocumentsInOneFileGiveTheRowsOfAll`.
+
+What this left open [is now refused](../decisions/paths-and-formats-are-never-guessed.md).

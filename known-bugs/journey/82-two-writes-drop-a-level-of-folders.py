@@ -3,6 +3,8 @@
 --control gives both files to one write, which is refused.
 """
 
+# Fixed.
+
 from rig import CONTROL, attempt, run
 
 
@@ -12,7 +14,7 @@ def case(site):
     uk = site.put("t/region=uk/store=8/a.parquet", {"id": [1], "pence": [1]})
     fr = site.put("t/region=fr/store=8/a.parquet", {"id": [1], "pence": [2]})
     if not CONTROL:
-        node.cli("write", "t", uk)
+        attempt(lambda: node.cli("write", "t", uk))
     said = attempt(lambda: node.cli("write", "t", *([uk, fr] if CONTROL else [fr])))
     return said.startswith("error") and "region" in said, f"expected the second region to be refused, got {node.rows('t')}"
 

@@ -1,5 +1,7 @@
 """`--values-from` reads a CSV whose name ends in `.txt` as literal values, and the lookup misses its row. --control names it `.csv`."""
 
+# Fixed.
+
 from rig import CONTROL, attempt, run
 
 

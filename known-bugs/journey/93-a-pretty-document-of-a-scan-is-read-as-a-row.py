@@ -1,5 +1,7 @@
 """A table that is created from a scan's pretty-printed JSON gets that document's fields as columns. --control leaves it on one line."""
 
+# Fixed.
+
 import json
 
 from rig import CONTROL, attempt, run

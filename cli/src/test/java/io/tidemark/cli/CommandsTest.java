@@ -111,10 +111,16 @@ class CommandsTest {
 
         assertThat(shell.rows("lookup odd name --values-from names.csv --guarded-text"))
                 .hasSize(7);
-        assertThat(shell.rows("lookup odd name --values-from names.txt --guarded-text"))
+        assertThat(shell.rows("lookup odd name --values-from names.txt --values-format csv --guarded-text"))
                 .hasSize(7);
-        assertThat(shell.rows("lookup odd name --values-from plain.txt")).hasSize(4);
-        shell.fails(ExitCode.INVALID, "lookup odd name --values-from headless.txt", "quotes", "first line");
+        assertThat(shell.rows("lookup odd name --values-from plain.txt --values-format lines"))
+                .hasSize(4);
+        shell.fails(ExitCode.INVALID, "lookup odd name --values-from plain.txt", "--values-format");
+        shell.fails(
+                ExitCode.INVALID,
+                "lookup odd name --values-from headless.txt --values-format csv",
+                "quotes",
+                "first line");
         assertThat(shell.rows("lookup odd name --values-from whole.csv --guarded-text"))
                 .hasSize(7);
 

@@ -83,35 +83,54 @@ class ImportedValuesTest {
     }
 
     @Test
-    void aWriteDoesNotMergeTheKeysOfSiblingFolders() throws IOException {
+    void aKeyedTableTakesNoFolderWithoutAColumnUntilItsOwnerIgnoresIt() throws Exception {
         shell.ok("table create regional id:long --key id");
         Path uk = save("siblings/region=uk/a", "id:long", "{\"id\":1}");
-        Path fr = save("siblings/region=fr/a", "id:long", "{\"id\":1}");
+        Path fr = save("siblings/Region=fr/plain/a", "id:long", "{\"id\":1}");
+        note("siblings/region=de/a.csv", "id\n2\n");
+        List<String> commands = List.of(
+                "write regional " + uk,
+                "write regional " + fr,
+                "delete regional lake/siblings/region=de/a.csv",
+                "write regional lake/siblings/region=de/a.csv",
+                "import regional " + fr,
+                "import regional lake/siblings/region=uk");
 
-        shell.fails(ExitCode.INVALID, "write regional " + uk + " " + fr, "another 'region'");
-        shell.ok("write regional " + uk);
+        for (String command : commands) {
+            shell.fails(ExitCode.INVALID, command, "table input regional --ignore-folders");
+        }
+        try (TidemarkClient client = connect()) {
+            assertThatThrownBy(() -> client.table("regional")
+                            .register(
+                                    "both",
+                                    List.of(uk.toUri().toString(), fr.toUri().toString()))
+                            .instantOrThrow())
+                    .hasMessageContaining("--ignore-folders region");
+        }
+        assertThat(shell.rows("scan regional")).isEmpty();
 
-        note("hourly/hour=1/a.csv", "id\n1\n");
-        note("hourly/hour=2/a.csv", "id\n2\n");
-        shell.ok("write regional lake/hourly/hour=1/a.csv lake/hourly/hour=2/a.csv");
+        shell.ok("table input regional --ignore-folders REGION");
+        commands.forEach(shell::ok);
+        assertThat(shell.rows("scan regional")).containsExactlyInAnyOrder("1", "2");
+        Path deeper = save("siblings/region=uk/run=2/a", "id:long", "{\"id\":1}");
+        shell.fails(ExitCode.INVALID, "write regional " + deeper, "--ignore-folders region,run");
+        shell.fails(ExitCode.INVALID, "table input regional --ignore-folders run=2", "before the '='");
     }
 
     @Test
-    void norThoseOfTextFiles() throws IOException {
-        shell.ok("table create texts pence:long id:long --key id");
-        note("texts/region=uk/a.csv", "id,pence\n1,1\n2,1\n2,2\n");
-        note("texts/region=uk/b.csv", "id,pence\n1,2\n");
-        note("texts/region=de/a.csv", "id,pence\n3,2\n");
-        note("texts/region=fr/a.jsonl", "{'id': 1, 'pence': 3}");
-        Path parquet = save("texts/region=es/a", "pence:long id:long", "{\"id\":2}");
-        String write = "write texts lake/texts/region=uk/a.csv lake/texts/region=de/a.csv ";
+    void anOverwrittenPartitionIsNotImportedBesideItsOldRows() throws IOException {
+        Path old = save("overwritten/day=1/part-aaa", "id:long", "{\"id\":1}");
+        save("overwritten/day=2/part-aaa", "id:long", "{\"id\":2}");
+        shell.ok("import overwritten lake/overwritten");
+        Files.move(old, old.resolveSibling("part-bbb.parquet"));
 
-        shell.fails(ExitCode.INVALID, write + "lake/texts/region=fr/a.jsonl", "uk/a.csv", "fr/a.jsonl", "share a key");
-        shell.fails(ExitCode.INVALID, write + parquet, "uk/a.csv", "es/a.parquet", "share a key");
-        assertThat(shell.rows("scan texts")).isEmpty();
+        for (String folder : List.of("lake/overwritten", "lake/overwritten/day=1")) {
+            shell.fails(ExitCode.INVALID, "import overwritten " + folder, "day=1/part-aaa.parquet", "--give-up");
+        }
 
-        shell.ok(write + "lake/texts/region=uk/b.csv");
-        assertThat(shell.rows("scan texts")).containsExactly("2,1", "2,2", "2,3");
+        shell.ok("repair overwritten --give-up " + old.toUri());
+        shell.ok("import overwritten lake/overwritten");
+        assertThat(shell.rows("scan overwritten")).containsExactlyInAnyOrder("1,1", "2,2");
     }
 
     @ParameterizedTest
@@ -123,12 +142,12 @@ class ImportedValuesTest {
         String command = "import " + table + " lake/" + table;
         shell.ok(command + "/region=uk --key id");
 
-        shell.fails(ExitCode.INVALID, command + "/region=fr", "another 'region'");
-        shell.fails(ExitCode.INVALID, "write " + table + " " + uk + " " + fr, "share a key");
+        shell.fails(ExitCode.INVALID, command + "/region=fr", "unknown column 'region'");
+        shell.fails(ExitCode.INVALID, "write " + table + " " + uk + " " + fr, "unknown column 'region'");
 
         Files.copy(fr, uk.resolveSibling("b.parquet"));
         shell.ok(command + "/region=uk");
-        shell.ok("write " + table + " " + fr);
+        shell.ok("write " + table + " " + uk);
     }
 
     @Test
@@ -136,6 +155,7 @@ class ImportedValuesTest {
         Path first = save("runs/run=7/out/store=1/hour=3/a", "id:long", "{\"id\":1}");
         Path second = save("runs/run=8/out/store=1/hour=3/a", "id:long", "{\"id\":2}");
         shell.ok("table create runs id:long store:int --key id");
+        shell.ok("table input runs --ignore-folders run,hour");
 
         shell.ok("write runs " + first + " " + second);
 

@@ -715,7 +715,7 @@ class UnclearInputTest {
         shell.ok("table input earlier_import --declare account");
         shell.ok("write earlier_import account.csv");
         save("old/depot=MAN/a", "id:long account:long", "{\"id\": 9}");
-        shell.fails(ExitCode.INVALID, "import earlier_import lake/old/depot=MAN", "another 'depot'");
+        shell.fails(ExitCode.INVALID, "import earlier_import lake/old/depot=MAN", "unknown column 'depot'");
     }
 
     @ParameterizedTest

@@ -77,6 +77,11 @@ public final class Table {
         changeInput(Json.object().put("missing_columns", allowed ? "null" : "refuse"));
     }
 
+    /** Says that just these {@code name=value} folders hold no value of the rows, such as {@code run} in {@code run=7/}. */
+    public void ignoreFolders(List<String> names) {
+        changeInput(Json.object().putPOJO("ignored_folders", names));
+    }
+
     private void changeInput(ObjectNode body) {
         servers.json(Call.post(path + "/input", body).seeing(new LastSeen(this, LastSeen.Subject.TABLE)));
     }

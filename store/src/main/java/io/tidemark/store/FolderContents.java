@@ -32,6 +32,10 @@ record FolderContents(ObjectStore store, ImportPolicy policy, String folder) {
     private static final Pattern AWAITS_ITS_NAME =
             Pattern.compile(".*\\.(_COPYING_|crdownload|filepart|parquet(\\..*)?\\.(te?mp|part|partial|inprogress))");
 
+    /** No ending, one of Parquet with or without a codec's, or Spark's counter, as in Hive's tables. */
+    private static final Pattern FINAL_NAME = Pattern.compile(
+            "(?i)[^.]*|.*\\.(parquet|parq|pqt?|c\\d{3})(\\.(snappy|gz|gzip|zst|zstd|lz4|lzo|br|brotli))?");
+
     private static final Pattern PARTITION = Pattern.compile("/([^/=]+)=[^/]*(?=/)");
     private static final byte[] PARQUET_MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
 
@@ -159,13 +163,13 @@ record FolderContents(ObjectStore store, ImportPolicy policy, String folder) {
                 || plain.stream().anyMatch(name -> HOUSEKEEPING.matcher(name).matches())) {
             return false;
         }
+        // Some writers mark unfinished files by an ending, and others keep any name for good.
+        if (!hidden(fileName) && !FINAL_NAME.matcher(fileName).matches() && isParquet(file)) {
+            throw refuse(file.location() + " is Parquet, but ends in " + fileName.substring(fileName.lastIndexOf('.'))
+                    + ", so its writer may yet rename it. Wait for that, end its name in .parquet, move it out of the folder,"
+                    + " or name the files one by one.");
+        }
         if (fileName.endsWith(".tmp")) {
-            // Some writers mark unfinished files so, and others keep that name for good.
-            if (isParquet(file)) {
-                throw refuse(file.location()
-                        + " is Parquet, but ends in .tmp, so its writer may yet rename it."
-                        + " Wait for that, move it out of the folder, or name the files one by one.");
-            }
             return false;
         }
         if (plain.stream().noneMatch(FolderContents::hidden)

@@ -132,6 +132,22 @@ class ImportPolicyTest {
         assertThat(policy.expand(store, first)).containsExactly(first);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"b.parquet.tmp.1234", "b.parquet_.gstmp", "b.parquet.8Fa2c9D1", "b.bak", "b.1234"})
+    void refusesParquetUnderAnotherEnding(String name) throws IOException {
+        parquet("lake/t/a");
+        parquet("lake/t/" + name);
+        assertFails(ErrorCode.INVALID, name, () -> policy.expand(store, lake + "/t"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"000000_0", "b.PARQUET", "b.0.parq", "b.snappy.parquet", "b.parquet.gzip", "part-0-4f.c000"})
+    void takesTheNamesThatWritersGive(String name) throws IOException {
+        String file = parquet("lake/t/v1.2/" + name);
+        assertThat(policy.expand(store, lake + "/t")).containsExactly(file);
+    }
+
     @Test
     void takesPartitionsWhoseColumnStartsWithAnUnderscoreOrADot() throws IOException {
         List<String> files = List.of(parquet("lake/t/.n=1/a"), parquet("lake/t/_batch=2/b"), parquet("lake/t/old/c"));

@@ -23,8 +23,15 @@ public final class MatchOptions {
     @Option(
             names = "--values-from",
             paramLabel = "FILE",
-            description = "The values, one a line, or CSV or JSON of the index's columns.")
+            description =
+                    "The values: a .csv, .json or .jsonl file of the index's columns, or as --values-format says.")
     private @Nullable Path valuesFile;
+
+    @Option(
+            names = "--values-format",
+            paramLabel = "lines|csv|json",
+            description = "Of --values-from. With lines, each line is one value. Default: by the file's ending.")
+    private ValuesFile.@Nullable Format valuesFormat;
 
     @Option(names = "--prefix", paramLabel = "VALUE", description = "Rows that start so.")
     private @Nullable String prefix;
@@ -81,7 +88,10 @@ public final class MatchOptions {
         Function<String, Object> parse = text -> value(text, columnNames);
         List<Object> inFile = valuesFile == null
                 ? List.of()
-                : new ValuesFile(terminal.folder().resolve(valuesFile), format, options)
+                : new ValuesFile(
+                                terminal.folder().resolve(valuesFile),
+                                valuesFormat == null ? asValues(format) : valuesFormat,
+                                options)
                         .values(
                                 columnNames,
                                 () -> table.info().columns().stream()
@@ -89,6 +99,17 @@ public final class MatchOptions {
                                         .toList(),
                                 parse);
         return Stream.concat(values.stream().map(parse), inFile.stream()).toList();
+    }
+
+    /** @param format that of the command's input files, if it names one */
+    private static ValuesFile.@Nullable Format asValues(@Nullable FileFormat format) {
+        return switch (format) {
+            case null -> null;
+            case CSV -> ValuesFile.Format.CSV;
+            case JSON, JSONL -> ValuesFile.Format.JSON;
+            case PARQUET, ARROW ->
+                throw ErrorCode.INVALID.error("Cannot read such values: give them as lines, CSV or JSON");
+        };
     }
 
     /** Only text that looks like an array costs a request, to learn whether it is one. */

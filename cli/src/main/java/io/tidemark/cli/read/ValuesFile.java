@@ -1,6 +1,5 @@
 package io.tidemark.cli.read;
 
-import io.tidemark.cli.common.FileFormat;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.text.CsvOptions;
@@ -23,29 +22,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The values to look up: one a line, or CSV or JSON under the names of the index's columns. */
 final class ValuesFile {
-    private static final Pattern GUARDED_CELL = Pattern.compile("^\"'+[-=+@\t]");
-    private static final Pattern AROUND_A_PATH = Pattern.compile("\\w+\\(|\\)|\\[]");
-    /** An array of bare values on one line is left out, since it is a tuple or a text. */
-    private static final Pattern START_OF_JSON = Pattern.compile("\\{|\\[\\h*[{\r\n]");
+    enum Format {
+        LINES,
+        CSV,
+        JSON
+    }
 
+    private static final Pattern AROUND_A_PATH = Pattern.compile("\\w+\\(|\\)|\\[]");
     private static final Pattern NAME_OF_JSON = Pattern.compile("(?i).*\\.(jsonl?|ndjson)");
     private static final Pattern NAME_OF_CSV = Pattern.compile("(?i).*\\.[ct]sv");
 
     private final Path path;
-    private final boolean isJson;
-    private final boolean namedCsv;
+    private final Format format;
     private final CsvOptions options;
     private final Apostrophes apostrophes;
     private final String text;
 
     /** @param format null to go by its name */
-    ValuesFile(Path path, @Nullable FileFormat format, CsvOptions options) {
-        if (format == FileFormat.PARQUET || format == FileFormat.ARROW) {
-            throw ErrorCode.INVALID.error("Cannot read values from " + path + ": give them as text, CSV or JSON");
-        }
+    ValuesFile(Path path, @Nullable Format format, CsvOptions options) {
         this.path = path;
-        this.isJson = format == null ? NAME_OF_JSON.matcher(path.toString()).matches() : format != FileFormat.CSV;
-        this.namedCsv = format == null ? NAME_OF_CSV.matcher(path.toString()).matches() : format == FileFormat.CSV;
+        this.format = format == null ? formatByName(path) : format;
         this.options = options;
         this.apostrophes = options.apostrophes();
         try {
@@ -56,6 +52,18 @@ final class ValuesFile {
         if (text.startsWith(new String("\uFEFF".getBytes(StandardCharsets.UTF_8), options.charset()))) {
             throw ErrorCode.INVALID.error(path + " is marked as UTF-8. Leave --charset out.");
         }
+    }
+
+    /** A name in {@code .txt} says nothing: a list of values and a CSV of one column differ only in their first line. */
+    private static Format formatByName(Path path) {
+        if (NAME_OF_JSON.matcher(path.toString()).matches()) {
+            return Format.JSON;
+        }
+        if (NAME_OF_CSV.matcher(path.toString()).matches()) {
+            return Format.CSV;
+        }
+        throw ErrorCode.INVALID.error("Cannot tell the format of " + path
+                + " from its name. Add --values-format lines if each line is one value, or else csv or json.");
     }
 
     /**
@@ -74,60 +82,51 @@ final class ValuesFile {
 
     private List<Object> read(
             Supplier<List<String>> columnNames, Supplier<List<String>> tableColumns, Function<String, Object> ofLine) {
-        if (isJson) {
+        if (format == Format.JSON) {
             return new ValuesInJson(columnNames.get()).read(text);
         }
-        if (START_OF_JSON.matcher(text.stripLeading()).lookingAt() && hasValuesInJson(columnNames.get())) {
-            throw ErrorCode.INVALID.error(
-                    "Cannot tell whether its braces or brackets belong to its values. If it is JSON, end its"
-                            + " name in .json or .jsonl. Otherwise give such values as arguments.");
-        }
         List<String> lines = text.lines().filter(line -> !line.isEmpty()).toList();
-        // Tidemark's own CSV, under any name, ends its header so.
-        if (!lines.isEmpty() && (namedCsv || text.startsWith(lines.getFirst() + "\r\n"))) {
-            List<String> columns = columnNames.get();
-            List<String> header = namesIn(lines.getFirst());
-            List<Integer> fields = columns.stream()
-                    .map(column -> fieldOf(column, header))
-                    .takeWhile(field -> field >= 0)
-                    .toList();
-            if (columns.stream().skip(Math.max(1, fields.size())).anyMatch(column -> mayName(column, header, fields))) {
-                throw ErrorCode.INVALID.error("Its first line names later columns of the index, but not '"
-                        + columns.get(fields.size()) + "'");
-            }
-            if (!fields.isEmpty()) {
-                if (fields.size() < columns.size() && fields.size() < header.size()) {
-                    requireKnownNames(header, fields, tableColumns.get(), columns.get(fields.size()));
-                }
-                return columns.size() > 1
-                                && header.size() == 1
-                                && lines.getLast().startsWith("[")
-                        ? plain(lines.subList(1, lines.size()), ofLine)
-                        : cells(fields, header.size());
-            }
-            if (namedCsv
-                    && lines.stream()
-                            .anyMatch(line -> !line.startsWith("[")
-                                    && (line.startsWith("\"") || namesIn(line).size() != 1))) {
-                throw ErrorCode.INVALID.error(
-                        "Cannot tell whether its quotes and separators belong to its values. If it"
-                                + " is CSV, make its first line '" + String.join(",", columns)
-                                + "'. Otherwise end its name in .txt.");
-            }
+        if (format == Format.LINES) {
+            // A list is no CSV, so nothing has put a guard there unless the user says so.
+            return apostrophes == Apostrophes.AUTO ? lines.stream().map(ofLine).toList() : plain(lines, ofLine);
         }
-        if (lines.stream().anyMatch(GUARDED_CELL.asPredicate())) {
-            throw ErrorCode.INVALID.error(
-                    "Cannot tell whether its quotes belong to its values. If it is CSV, end its"
-                            + " name in .csv and name the index's columns in its first line. Otherwise give such values as arguments.");
-        }
-        // A list is no CSV, so nothing has put a guard there unless the user says so.
-        boolean literal = !namedCsv && apostrophes == Apostrophes.AUTO;
-        return literal ? lines.stream().map(ofLine).toList() : plain(lines, ofLine);
+        return lines.isEmpty() ? List.of() : ofCsv(lines, columnNames.get(), tableColumns, ofLine);
     }
 
-    private boolean hasValuesInJson(List<String> terms) {
-        return new ValuesInJson(terms)
-                .areIn(text, terms.stream().map(ValuesFile::pathOf).toList());
+    private List<Object> ofCsv(
+            List<String> lines,
+            List<String> columns,
+            Supplier<List<String>> tableColumns,
+            Function<String, Object> ofLine) {
+        List<String> header = namesIn(lines.getFirst());
+        List<Integer> fields = columns.stream()
+                .map(column -> fieldOf(column, header))
+                .takeWhile(field -> field >= 0)
+                .toList();
+        if (columns.stream().skip(Math.max(1, fields.size())).anyMatch(column -> mayName(column, header, fields))) {
+            throw ErrorCode.INVALID.error(
+                    "Its first line names later columns of the index, but not '" + columns.get(fields.size()) + "'");
+        }
+        if (!fields.isEmpty()) {
+            if (fields.size() < columns.size() && fields.size() < header.size()) {
+                requireKnownNames(header, fields, tableColumns.get(), columns.get(fields.size()));
+            }
+            return columns.size() > 1 && header.size() == 1 && lines.getLast().startsWith("[")
+                    ? plain(lines.subList(1, lines.size()), ofLine)
+                    : cells(fields, header.size());
+        }
+        if (lines.stream()
+                .anyMatch(line -> line.startsWith("[")
+                        ? columns.size() == 1
+                        : line.startsWith("\"")
+                                || line.startsWith("{")
+                                || namesIn(line).size() != 1)) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot tell whether its quotes, brackets and separators belong to its values. If it"
+                            + " is CSV, make its first line '" + String.join(",", columns)
+                            + "'. Otherwise add --values-format lines or json.");
+        }
+        return plain(lines, ofLine);
     }
 
     /** Any other name may be meant for the index's next column, and passing it over would give too many rows. */

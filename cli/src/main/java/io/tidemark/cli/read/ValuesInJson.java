@@ -5,12 +5,10 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.TidemarkException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -33,27 +31,6 @@ record ValuesInJson(List<String> columns) {
             throw ErrorCode.INVALID.error("Invalid JSON: " + e.getMessage(), e);
         }
         return documents.size() == 1 ? documents.getFirst() : documents;
-    }
-
-    /** @param paths in lower case. A row that names the start of one counts, though its value may be unusable. */
-    boolean areIn(String text, List<String> paths) {
-        try {
-            return namesAny(parse(text), paths) || !read(text).isEmpty();
-        } catch (TidemarkException otherText) {
-            return false;
-        }
-    }
-
-    private static boolean namesAny(@Nullable Object json, List<String> paths) {
-        return switch (json) {
-            case List<?> several -> several.stream().anyMatch(each -> namesAny(each, paths));
-            case Map<?, ?> row ->
-                row.keySet().stream()
-                                .map(name -> name.toString().toLowerCase(Locale.ROOT) + ".")
-                                .anyMatch(start -> paths.stream().anyMatch(path -> (path + ".").startsWith(start)))
-                        || namesAny(row.get("rows"), paths);
-            case null, default -> false;
-        };
     }
 
     /** A tree of Jackson's would round a number. It must stay one, so that the server does not take it for text. */

@@ -109,27 +109,23 @@ abstract class UploadingCommand extends CommittingCommand {
                 schema,
                 keyed,
                 files.stream()
-                        .filter(file -> file.type() == MediaType.PARQUET)
+                        .filter(file -> keyed || file.type() == MediaType.PARQUET)
                         .flatMap(file -> file.locations().stream())
                         .toList());
-        if (kind == PartKind.ROWS && !unclear.isEmpty()) {
+        if (!unclear.isEmpty()) {
             onUnknownLevels.accept(unclear);
         }
-        SiblingKeys siblings = new SiblingKeys(
-                writer.columns(), keyed && kind == PartKind.ROWS ? writer.columns(PartKind.DELETES) : List.of(), files);
         List<String> parts = new ArrayList<>();
         try (SystemScheduler scheduler = new SystemScheduler()) {
             for (InputFile file : files) {
                 Omissions omissions = new Omissions(said);
                 InputRules ofFile = (keyed ? rules.reportingTo(omissions) : rules).after(said);
-                try (Stream<Object[]> read = siblings.watching(
-                        file,
-                        file.rows(writer.columns(kind), scheduler, ofFile, onDurations.andThen(omissions::addUnits)))) {
+                try (Stream<Object[]> read =
+                        file.rows(writer.columns(kind), scheduler, ofFile, onDurations.andThen(omissions::addUnits))) {
                     parts.addAll(uploadRows(writer, kind, read, omissions));
                 }
             }
         }
-        siblings.requireNoneShared();
         return parts;
     }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.util.RawValue;
-import io.tidemark.cli.common.FileFormat;
 import io.tidemark.format.text.CsvOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -48,46 +47,38 @@ class ValuesFileTest {
         assertThatThrownBy(() -> read("ids.jsonl", "{'name': 'a'}", "id")).hasMessageContaining("no field 'id'");
         assertThatThrownBy(() -> read("ids.jsonl", "{'id': 'a'", "id")).hasMessageContaining("Invalid JSON");
         assertThatThrownBy(() -> read("ids.json", "{'id': {'0': 'a'}}", "id")).hasMessageContaining("single value");
-        assertThatThrownBy(() -> read("ids.txt", "{'id': 'a'}", "id")).hasMessageContaining(".jsonl");
-    }
-
-    @Test
-    void otherLinesInBracesAreValues() throws IOException {
-        assertThat(read("ids.txt", "{0a-1b}\n{'x': 1}", "id")).containsExactly("{0a-1b}", "{\"x\": 1}");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"[{'id':'a'},{'id':'b'}]\n", " [\r\n  {'id': 'a'}\r\n]", "[\n  'a',\n  'b'\n]\n"})
-    void aJsonArrayUnderAnotherNameIsRefused(String json) {
-        assertThatThrownBy(() -> read("to-erase", json, "id")).hasMessageContaining(".jsonl");
+    @ValueSource(
+            strings = {"a\nb", "id,name\na,Ann", "['a','b']", "{'id': 'a'", "{'id': 'a'}", "{0a-1b}", "[draft] a\n[b]"})
+    void anotherEndingNeedsAFormatAndLinesAreThenTakenAsTheyAre(String text) throws IOException {
+        for (String name : List.of("ids.txt", "to-erase", "ids.csv.bak")) {
+            assertThatThrownBy(() -> read(name, text, "id")).hasMessageContaining("--values-format");
+        }
+        assertThat(new ValuesFile(dir.resolve("ids.txt"), ValuesFile.Format.LINES, CsvOptions.DEFAULT)
+                        .values(() -> List.of("id"), List::of, line -> line))
+                .isEqualTo(text.replace('\'', '"').lines().toList());
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"{'n':1}\n{'id':'a'}", "[{'ID':'a'}]", "{'id':{'n':1}}"})
-    void soAreRowsThatNameTheColumnAndDoNotAllGiveItsValue(String json) {
-        assertThatThrownBy(() -> read("to-erase", json, "id")).hasMessageContaining(".jsonl");
-        assertThatThrownBy(() -> read("to-erase", json, "lower(id)")).hasMessageContaining(".jsonl");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"[draft] a\n[b]", "[1,2]", "[1]\n[2]", "[{a}]", "[\n]", "[\na"})
-    void otherLinesInBracketsAreValues(String text) throws IOException {
-        assertThat(read("to-erase", text, "id")).isEqualTo(text.lines().toList());
+    @ValueSource(strings = {"['a']", "[1]\n[2]", "{'id':1}", "[\n{'id':'a'}\n]"})
+    void jsonThatIsNamedCsvIsRefused(String json) {
+        assertThatThrownBy(() -> read("ids.csv", json, "id")).hasMessageContaining("--values-format");
     }
 
     @Test
     void theOptionsOfInputApply() throws IOException {
         Path csv = Files.writeString(dir.resolve("a.txt"), "town\n\"\"\nKöln\n", StandardCharsets.UTF_16);
         CsvOptions options = CsvOptions.ofHeader("text/csv; charset=utf-16; quoted-empty=null");
-        assertThat(new ValuesFile(csv, FileFormat.CSV, options).values(() -> List.of("town"), List::of, line -> line))
+        assertThat(new ValuesFile(csv, ValuesFile.Format.CSV, options)
+                        .values(() -> List.of("town"), List::of, line -> line))
                 .containsExactly("Köln");
 
         Path json = Files.writeString(dir.resolve("b.txt"), "\"York\"\n");
-        assertThat(new ValuesFile(json, FileFormat.JSONL, CsvOptions.DEFAULT)
+        assertThat(new ValuesFile(json, ValuesFile.Format.JSON, CsvOptions.DEFAULT)
                         .values(() -> List.of("town"), List::of, line -> line))
                 .containsExactly("York");
-        assertThatThrownBy(() -> new ValuesFile(json, FileFormat.PARQUET, CsvOptions.DEFAULT))
-                .hasMessageContaining("text, CSV or JSON");
     }
 
     @Test

@@ -39,6 +39,7 @@ import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DistinctKeys;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -117,6 +118,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         List<String> real = context.scheduler().map(files, PARALLEL_READS, file -> realPath(table, file)).stream()
                 .distinct()
                 .toList();
+        requireNoneMissing(table, Locations.asFolder(location), listed.keySet());
         List<String> fresh = new TakenFiles(context, table, () -> server.table(name)).untaken(real);
         Set<String> taken = new LinkedHashSet<>(real);
         fresh.forEach(taken::remove);
@@ -127,8 +129,23 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 .map(behindLinks, PARALLEL_READS, context.store()::stat)
                 .forEach(file -> file.ifPresent(found -> listed.put(found.location(), found)));
         List<String> unverified = new RewrittenFiles(context, table).requireNoneAmong(listed);
-        PathLevels.checkBelow(Locations.asFolder(location), table.schema(), fresh);
+        PathLevels.checkBelow(Locations.asFolder(location), table.header(), fresh);
         return new NewFiles(fresh, unverified);
+    }
+
+    /** A writer that overwrites a partition, or renames a file, leaves the same rows under a new name. */
+    private void requireNoneMissing(TableState table, String folder, Set<String> listed) {
+        table.filesAt(table.instant(), FileTrait.OUTSIDE_STORE)
+                .map(file -> file.source().location())
+                .filter(file -> file.startsWith(folder) && !listed.contains(file))
+                .filter(file -> context.store().stat(file).isEmpty())
+                .findFirst()
+                .ifPresent(missing -> {
+                    throw ErrorCode.INVALID.error("Cannot import " + folder + ": table '" + table.name()
+                            + "' still reads " + missing + ", which is missing, so a new file may hold its rows again."
+                            + " Put it back, or drop its rows with `tidemark repair " + table.name() + " --give-up "
+                            + missing + "`.");
+                });
     }
 
     /** Checks a commit's files, binds them to the values in their paths, and has {@code execute} commit them. */

@@ -11,6 +11,7 @@ import io.tidemark.store.Locations;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.HeaderNote;
+import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -29,39 +30,75 @@ import java.util.stream.Stream;
 public final class PathLevels {
     private PathLevels() {}
 
+    /** The levels that the table's owner has said to hold no value of the rows, in lower case. */
+    public static List<String> ignoredBy(TableHeader table) {
+        return namesIn(HeaderNote.IGNORED_FOLDERS, table);
+    }
+
+    /** The property that says so of just these. */
+    public static Map<String, String> ignoring(List<String> names) {
+        for (String name : names) {
+            if (name.isEmpty() || name.contains("/") || name.contains("=")) {
+                throw ErrorCode.INVALID.error("Invalid folder name '" + name
+                        + "': give only what comes before the '=', such as run for run=7/");
+            }
+        }
+        return HeaderNote.IGNORED_FOLDERS.of(
+                names.stream().map(PathLevels::lowerCase).distinct().collect(Collectors.joining("/")));
+    }
+
     /** For the files of a folder: each level inside it needs a column. */
-    static void checkBelow(String folder, Schema schema, List<String> files) {
+    static void checkBelow(String folder, TableHeader table, List<String> files) {
         for (String file : files) {
             for (PartitionFolder level : PathValues.below(folder, file).partitions()) {
-                if (!isColumn(schema, level)) {
-                    throw unknown(file, level.column());
+                if (isUnexplained(table, level)) {
+                    throw unknown(table, file, level.column());
                 }
             }
         }
     }
 
     /**
-     * However the files were named: a level beside the table's partitions needs one, unless earlier files had it too.
-     * In an import, it must also have the same value as in those.
-     * Returns the properties that remember those, since the earlier files may be compacted away.
+     * With a key, any level may be all that keeps one row from replacing another, and {@code region=fr} looks just like
+     * {@code run=2}. So each needs a column or the owner's word, unless the table's import had that very folder above it.
      */
-    static Map<String, String> checkNew(TableState table, List<String> files, boolean imports) {
-        return checkNew(table, files, file -> imports ? levelsOfOneValue(table.schema(), file) : List.of());
+    public static void checkKeyed(TableHeader table, List<String> files) {
+        if (!table.schema().keyed()) {
+            return;
+        }
+        List<String> passed = namesIn(HeaderNote.PASSED_LEVELS, table);
+        for (String file : files) {
+            for (PartitionFolder level : PathValues.of(file).partitions()) {
+                if (isUnexplained(table, level) && !passed.contains(withValue(level))) {
+                    throw unknown(table, file, level.column());
+                }
+            }
+        }
     }
 
-    /** @param ofOneValue gives the levels of a file that must be as in earlier files */
-    private static Map<String, String> checkNew(
-            TableState table, List<String> files, Function<String, List<PartitionFolder>> ofOneValue) {
-        Map<String, String> properties = table.header().properties();
-        Set<String> passed = new TreeSet<>(
-                List.of(HeaderNote.PASSED_LEVELS.in(properties).orElse("").split("/")));
-        boolean partitioned = !PathColumns.of(properties).isEmpty();
+    /**
+     * With no key, a level beside the table's partitions needs a column, unless earlier files had it too. In an import, it must
+     * also have the same value as in those. Returns the properties that remember those, since the earlier files may be compacted away.
+     */
+    public static Map<String, String> checkNew(TableState table, List<String> files, boolean oneValue) {
+        TableHeader header = table.header();
+        if (header.schema().keyed()) {
+            checkKeyed(header, files);
+            return Map.of();
+        }
+        Function<String, List<PartitionFolder>> ofOneValue = file -> oneValue
+                ? levelsWithNoColumn(header.schema(), file).stream()
+                        .filter(level -> isUnexplained(header, level))
+                        .toList()
+                : List.of();
+        Set<String> passed = new TreeSet<>(namesIn(HeaderNote.PASSED_LEVELS, header));
+        boolean partitioned = !PathColumns.of(header.properties()).isEmpty();
         boolean grown = false;
         for (String file : files) {
             for (String level : unknownLevels(table.schema(), file)) {
-                if (passed.add(level.toLowerCase(Locale.ROOT))) {
+                if (!ignoredBy(header).contains(lowerCase(level)) && passed.add(lowerCase(level))) {
                     if (partitioned && !isInRetainedFiles(table, level)) {
-                        throw unknown(file, level);
+                        throw unknown(header, file, level);
                     }
                     grown = true;
                 }
@@ -79,37 +116,11 @@ public final class PathLevels {
         return grown ? HeaderNote.PASSED_LEVELS.of(String.join("/", passed)) : Map.of();
     }
 
-    /** The same for files whose rows a writer copies. The table keeps no note of them, and the writer compares their keys. */
-    public static void checkCopied(TableState table, List<String> files) {
-        checkNew(table, files, file -> levelsWithNoColumn(table.schema(), file));
-    }
-
-    /**
-     * Those of a writer's files that need that check. A lone level such as {@code run=7} is often no value of the rows, so it counts
-     * only where it may be all that tells two keys apart.
-     */
+    /** Those of a writer's files that need that check. With no key, a lone level such as {@code run=7} does not. */
     public static List<String> unclearAmongCopied(Schema schema, boolean keyed, List<String> files) {
-        List<String> inLevels = files.stream()
-                .filter(file -> !levelsWithNoColumn(schema, file).isEmpty())
+        return files.stream()
+                .filter(file -> !(keyed ? allWithNoColumn(schema, file) : unknownLevels(schema, file)).isEmpty())
                 .toList();
-        boolean differ = inLevels.stream()
-                        .map(file -> levelsWithNoColumn(schema, file).toString())
-                        .distinct()
-                        .count()
-                > 1;
-        return keyed && differ
-                ? inLevels
-                : inLevels.stream()
-                        .filter(file -> !unknownLevels(schema, file).isEmpty())
-                        .toList();
-    }
-
-    /** The levels above a file that no column takes, however it is reached. */
-    public static Set<String> lostIn(Schema schema, List<String> locations) {
-        return locations.stream()
-                .flatMap(file -> allWithNoColumn(schema, file).stream())
-                .map(String::valueOf)
-                .collect(Collectors.toSet());
     }
 
     /** Returns whether any was new, and refuses a second value of one level. */
@@ -124,7 +135,8 @@ public final class PathLevels {
                     throw ErrorCode.INVALID.error(
                             "Cannot import " + file + ": its path gives another '" + level.column()
                                     + "' than those of earlier files, and the table has no such column. Import the folder above"
-                                    + " them into a new table. Or add the column, which is then null in the earlier rows.");
+                                    + " them into a new table. Or add the column, which is then null in the earlier rows. If it is no value of the rows,"
+                                    + " name it with `tidemark table input --ignore-folders`.");
                 }
             }
             grown |= passed.addAll(levels.stream().map(PathLevels::withValue).toList());
@@ -178,11 +190,6 @@ public final class PathLevels {
                 : List.of();
     }
 
-    /** With a key, any level may be all that keeps one row from replacing another. */
-    private static List<PartitionFolder> levelsOfOneValue(Schema schema, String file) {
-        return schema.keyed() ? allWithNoColumn(schema, file) : levelsWithNoColumn(schema, file);
-    }
-
     private static List<PartitionFolder> allWithNoColumn(Schema schema, String file) {
         return PathValues.of(file).partitions().stream()
                 .filter(level -> !isColumn(schema, level))
@@ -211,8 +218,28 @@ public final class PathLevels {
         return schema.columns().stream().anyMatch(column -> column.name().equalsIgnoreCase(level.column()));
     }
 
-    private static TidemarkException unknown(String file, String column) {
-        return ErrorCode.INVALID.error("Cannot import " + file + ": its path gives the unknown column '" + column
-                + "'. Add it to the table first, or rename the folder.");
+    private static boolean isUnexplained(TableHeader table, PartitionFolder level) {
+        return !isColumn(table.schema(), level) && !ignoredBy(table).contains(lowerCase(level.column()));
+    }
+
+    private static List<String> namesIn(HeaderNote<String> note, TableHeader table) {
+        return note.in(table).stream()
+                .flatMap(names -> Stream.of(names.split("/")))
+                .filter(name -> !name.isEmpty())
+                .toList();
+    }
+
+    private static String lowerCase(String name) {
+        return name.toLowerCase(Locale.ROOT);
+    }
+
+    private static TidemarkException unknown(TableHeader table, String file, String column) {
+        String names =
+                Stream.concat(ignoredBy(table).stream(), Stream.of(column)).collect(Collectors.joining(","));
+        return ErrorCode.INVALID.error("Cannot take " + file + ": its path gives the unknown column '" + column + "'. "
+                + (table.schema().keyed()
+                        ? "If that tells rows apart, the table needs it in its key. If it is a value of the rows, add the column."
+                        : "If it is a value of the rows, add the column.")
+                + " Otherwise run `tidemark table input " + table.name() + " --ignore-folders " + names + "`.");
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.format.text;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Type;
@@ -63,6 +64,14 @@ public final class ColumnGuesser {
                 })
                 .forEachRemaining(same -> {});
         key.forEach(row::useAsKey);
-        return row.fields().stream().map(ColumnDefinition::of).toList();
+        List<ColumnDefinition> columns =
+                row.fields().stream().map(ColumnDefinition::of).toList();
+        if (columns.stream().map(ColumnDefinition::name).toList().containsAll(List.of("instant", "columns", "rows"))) {
+            throw ErrorCode.INVALID.error(
+                    "An object with an instant, columns and rows may be the document of a scan, or a row."
+                            + " If it is a document, give only its rows, as `--format jsonl` writes them."
+                            + " If it is a row, create the table by naming its columns, with no --from.");
+        }
+        return columns;
     }
 }

@@ -31,8 +31,12 @@ final class JsonLines<T> extends Lookahead<T> {
         }
     }
 
-    private static final int LONGEST_START = 64;
-    private static final Pattern DOCUMENT = Pattern.compile("\\{\"instant\":\\d{1,19},\"columns\":\\[\\{\"name\":");
+    private static final int LONGEST_START = 512;
+
+    /** After a byte-order mark, and with the white space that a pretty-printer may have added. */
+    private static final Pattern DOCUMENT =
+            Pattern.compile("(\\xEF\\xBB\\xBF)? \\{ \"instant\" : \\d{1,19} , \"columns\" : \\[ \\{ \"name\" :"
+                    .replace(" ", "\\s{0,32}"));
 
     private final JsonParser json;
     private final Item<T> item;

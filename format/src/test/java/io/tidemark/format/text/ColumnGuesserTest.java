@@ -2,6 +2,7 @@ package io.tidemark.format.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.schema.Column;
@@ -48,6 +49,21 @@ class ColumnGuesserTest {
                         .get(0)
                         .type())
                 .isEqualTo(typeAsKey);
+    }
+
+    @Test
+    void aScansDocumentGivesItsRowsOrIsRefused() {
+        String columns = "\"columns\": [\r\n    {\r\n      \"name\": \"id\"}]";
+        String pretty = "\uFEFF{\r\n  \"instant\": 3,\r\n  " + columns + ", \"rows\": [{\"id\": 1}]}";
+        assertThat(ColumnGuesser.ofJsonLines(stream(pretty), UTF_8, List.of()))
+                .extracting(ColumnDefinition::name)
+                .containsExactly("id");
+
+        String sorted = "{" + columns + ", \"instant\": 3, \"rows\": [{\"id\": 1}]}";
+        for (String unclear : List.of(sorted, "{\"id\": 2}\n" + pretty.substring(1))) {
+            assertThatThrownBy(() -> ColumnGuesser.ofJsonLines(stream(unclear), UTF_8, List.of()))
+                    .hasMessageContaining("document of a scan");
+        }
     }
 
     @ParameterizedTest

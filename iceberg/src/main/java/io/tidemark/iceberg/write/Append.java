@@ -8,6 +8,7 @@ import io.tidemark.engine.columns.PathValues;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.OfferedKeys;
+import io.tidemark.engine.imports.PathLevels;
 import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
@@ -248,9 +249,9 @@ final class Append {
             throw Updates.refuse("delete from a table that has no key", ONLY_APPENDS);
         }
         ParquetFiles parquet = context.parquet();
-        files.data().stream()
-                .filter(Locations::isUri)
-                .forEach(file -> PathValues.of(file).requireNone(table.schema(), parquet));
+        List<String> inPlace = files.data().stream().filter(Locations::isUri).toList();
+        PathLevels.checkKeyed(header, inPlace);
+        inPlace.forEach(file -> PathValues.of(file).requireNone(table.schema(), parquet));
         List<ParquetSource> sources = context.scheduler()
                 .map(
                         files.data(),

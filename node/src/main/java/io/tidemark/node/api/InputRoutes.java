@@ -34,7 +34,7 @@ record InputRoutes(Server server) {
     private Object check(Exchange exchange) {
         Fields request = exchange.fields("parts", "missing", "paths");
         TableState table = Target.of(server, exchange).table();
-        request.optionalTexts("paths").ifPresent(paths -> PathLevels.checkCopied(table, paths));
+        request.optionalTexts("paths").ifPresent(paths -> PathLevels.checkNew(table, paths, true));
         new ReplacedValues(table, server.reader(table))
                 .requireNoneLostByParts(
                         request.optionalTexts("parts").orElse(List.of()),
@@ -43,7 +43,7 @@ record InputRoutes(Server server) {
     }
 
     private Object change(Exchange exchange) {
-        Fields request = exchange.fields("guessed", "declare", "missing_columns");
+        Fields request = exchange.fields("guessed", "declare", "missing_columns", "ignored_folders");
         Target target = Target.of(server, exchange);
         Following.refuseWrite(target.table());
         TableHeader table = target.table().header();
@@ -57,6 +57,7 @@ record InputRoutes(Server server) {
         if (request.value("missing_columns").isPresent()) {
             changes.putAll(InputProperties.expecting(table, areRefused(request.text("missing_columns"))));
         }
+        request.optionalTexts("ignored_folders").map(PathLevels::ignoring).ifPresent(changes::putAll);
         if (!changes.isEmpty()) {
             target.set(new AlterTable(new TableAltered(null, changes, List.of())));
         }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.columns.InputProperties;
+import io.tidemark.engine.imports.PathLevels;
 import io.tidemark.format.run.Included;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
@@ -61,6 +62,7 @@ record Views(Server server, boolean hasWorkers) {
         view.put(
                 "expected_columns",
                 InputProperties.expectedColumns(table.header()).orElse(null));
+        view.putPOJO("ignored_folders", PathLevels.ignoredBy(table.header()));
         view.put("refuses_missing_columns", InputProperties.isStrict(table));
         if (table.following() instanceof Following following) {
             view.set(

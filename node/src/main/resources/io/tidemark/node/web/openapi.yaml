@@ -486,6 +486,7 @@ paths:
                 guessed: {type: array, items: {type: string}, description: "All the columns whose types were taken from a file"}
                 declare: {type: array, items: {type: string}, description: "Columns whose types are no guess any more"}
                 missing_columns: {type: string, enum: [refuse, "null"]}
+                ignored_folders: {type: array, items: {type: string}, description: "All the names of name=value folders that hold no value of the rows"}
       responses:
         "200":
           description: The table
@@ -1108,6 +1109,7 @@ components:
         unsettled_keys: {$ref: "#/components/schemas/Long", description: "The keys of commits that are not settled yet"}
         guessed_columns: {type: array, items: {type: string}, description: "Those whose types were or may have been taken from a file, and not declared since"}
         expected_columns: {type: [integer, "null"], description: "How many of the first columns a file must have. Null if that was never set."}
+        ignored_folders: {type: array, items: {type: string}, description: "The names of name=value folders that hold no value of the rows"}
         refuses_missing_columns: {type: boolean, description: "The owner requires those columns of all input, also while the table is empty."}
         unchecked_keys: {type: boolean, description: "Whether rows may share a record key. Iceberg clients are then told of no key."}
         follows:

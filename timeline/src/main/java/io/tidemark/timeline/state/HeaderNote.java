@@ -40,6 +40,9 @@ public record HeaderNote<T>(String name, Class<T> type, Function<String, T> pars
     /** The levels of folders above its files that a table has no column for, apart by slashes. */
     public static final HeaderNote<String> PASSED_LEVELS = text("tidemark.passed-levels");
 
+    /** The names of the {@code name=value} folders that the owner has said to hold no value of the rows, apart by slashes. */
+    public static final HeaderNote<String> IGNORED_FOLDERS = text("tidemark.ignored-folders");
+
     /** The instant of the last deletion by condition that found rows, from level 5 on. */
     public static final HeaderNote<Long> LAST_DELETION =
             new HeaderNote<>("tidemark.last-deletion", Long.class, Long::valueOf);
@@ -68,6 +71,7 @@ public record HeaderNote<T>(String name, Class<T> type, Function<String, T> pars
             FIRST_FILES_OF_COLUMNS,
             EXPECTS_COLUMNS_OF_PROGRAMS,
             PASSED_LEVELS,
+            IGNORED_FOLDERS,
             LAST_DELETION,
             RELEASED_LISTS,
             SOUND_FIRST_DELETES,
