@@ -105,6 +105,13 @@ class ReadTest(TableTest):
                 query.collect()
         self.assertEqual(empty.refresh().to_polars().collect().rows(), [(1,)])
 
+    def test_a_table_at_an_instant_needs_no_cookies(self) -> None:
+        self.create([], id="long")
+        tables = catalog()
+        table = tables.load_table(f"{self.identifier}@{self.write([{'id': 1}])}")
+        cast(RestCatalog, table.catalog)._session.cookies.clear()
+        self.assertEqual(table.to_polars().collect().rows(), [(1,)])
+
     def test_a_handle_whose_cookies_are_lost_reads_no_later_snapshot(self) -> None:
         self.create([], id="long")
         self.write([{"id": 1}])

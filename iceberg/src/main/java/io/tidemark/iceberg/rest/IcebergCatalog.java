@@ -34,6 +34,7 @@ import io.tidemark.iceberg.write.Sender;
 import io.tidemark.iceberg.write.TableCommitter;
 import io.tidemark.timeline.log.Namespaces;
 import io.tidemark.timeline.state.DistinctKeys;
+import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
@@ -534,6 +535,14 @@ public final class IcebergCatalog {
             return Reply.of(followed.plan(request, planning(call)));
         }
         CatalogTable table = tableToPlan(call);
+        // A name with an instant says which snapshot is meant, also with no cookie.
+        if (!call.table().equals(table.state().name())
+                && request instanceof ObjectNode fields
+                && !fields.has(ScanPlanner.LOADED_SNAPSHOT)) {
+            fields.put(
+                    ScanPlanner.LOADED_SNAPSHOT,
+                    table.current().map(Snapshot::id).orElse(-1L));
+        }
         Reply reply = Reply.of(new ScanPlanner(planning(call)).plan(table, request));
         return afterRead(call, reply);
     }
