@@ -79,7 +79,7 @@ class PurgeTest {
             assertThat(site.left("compact t --purge")).contains("retained a.parquet");
             assertThat(site.left(CLEAN)).containsExactly("released a.parquet");
             assertThat(site.shell.ok("unerased t --imported").out())
-                    .contains(file.toUri().toString(), "1 row", "delete it");
+                    .contains(file.toUri().toString(), "1 row", "yours to delete");
 
             Files.delete(file);
             assertThat(site.left("unerased t")).isEmpty();

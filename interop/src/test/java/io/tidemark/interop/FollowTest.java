@@ -645,7 +645,7 @@ class FollowTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false})
+    @ValueSource(booleans = {false, true})
     void aSnapshotOfAnotherDefaultIsNotAnsweredByTodaysIndex(boolean rolledBack) throws IOException {
         create(3);
         append(0, 10, "north");

@@ -10,6 +10,7 @@ import io.tidemark.engine.command.FollowCommand.NameZone;
 import io.tidemark.engine.settling.KeyIndexing;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.format.run.Layout;
+import io.tidemark.store.Locations;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.HeaderNote;
@@ -40,7 +41,8 @@ public record NewFollowers(NodeContext context, Server server) {
             }
             if (server.findTable(table).orElse(null) instanceof TableState known
                     && known.following() instanceof Following following
-                    && following.source().equals(source)) {
+                    && following.source().delta()
+                    && Locations.asFolder(following.source().table()).equals(Locations.asFolder(source.table()))) {
                 server.execute(table, new NameZone(known.id(), zone.getId()));
                 return server.table(table);
             }
