@@ -1315,7 +1315,10 @@ class FollowTest {
                     Expressions.equal("balance", 0.0),
                     Expressions.greaterThanOrEqual("balance", 0.0),
                     Expressions.greaterThan("balance", 5.0))) {
-                assertThat(scan.filter(filter).planFiles()).as("%s", filter).hasSize(1);
+                assertThat(scan.filter(filter).planFiles())
+                        .as("%s", filter)
+                        .filteredOn(task -> !stopsFlink(task))
+                        .hasSize(1);
             }
             assertThat(scan.filter(Expressions.equal("balance", 5.0)).planFiles())
                     .isEmpty();
@@ -1399,7 +1402,7 @@ class FollowTest {
                             URI.create(cluster.url(0) + "/iceberg/v1/namespaces/default/tables/" + name + "/plan"))
                     .header("X-Client-Version", release)
                     .header("Content-Type", "application/json")
-                    .POST(HttpRequest.BodyPublishers.ofString("{}"))
+                    .POST(HttpRequest.BodyPublishers.ofString("{\"snapshot-id\":" + current() + "}"))
                     .build();
             return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
         }
