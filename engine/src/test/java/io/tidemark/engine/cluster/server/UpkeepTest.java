@@ -11,6 +11,8 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
+import io.tidemark.engine.cleanup.ListUnnamed;
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.Clean;
@@ -145,7 +147,11 @@ class UpkeepTest {
     void mergesInALongQueueKeepNoEntriesInTheServersMemory() {
         Server server = startWithTwoIndexes();
         reportsMayPass = new CompletableFuture<>();
-        while (server.board().queued(Lane.QUICK) < 16) {
+        // An index has only a few merges under way, so it takes other tables' tasks to make the queue long.
+        for (int i = 0; i < 16; i++) {
+            var _ = server.board().submit(new ListUnnamed("other/", 0, new long[0]), new TaskGroup(Lane.QUICK));
+        }
+        while (server.board().queued(Lane.QUICK) + server.board().running(Lane.QUICK) < 16 + 4) {
             write(server);
             scheduler.sleep(Duration.ofMillis(20));
         }
