@@ -160,7 +160,9 @@ class UpkeepTest {
         reportsMayPass.complete(true);
 
         await().atMost(PATIENCE).until(() -> server.table("t").pins().isEmpty());
-        assertThat(reads).anyMatch(location -> location.endsWith(".part"));
+        // Settling reads each part once.
+        assertThat(reads.stream().filter(location -> location.endsWith(".part")).count())
+                .isGreaterThan(server.table("t").files().nextId());
     }
 
     @Test
