@@ -28,6 +28,7 @@ A repeat finds its own keys live. It gets its first answer since every failure f
 
 With no index the server reads the key columns in the order of file ids. Compaction only moves rows to higher ids, so a scan that cleanup overtakes goes on where it was, and a second try reads only new files.
 We did not use the files' bounds, which other writers may get wrong. The search for wiped values gives up at 100 million rows, and this one must not. Instead a table that takes such appends gets `tidemark_key` at a 25th of the usual size.
+We first planned it after the commit. But a scan of billions of rows outlasts its client, so there would never be a commit. Now the server asks for it before the scan, and the scan gives way once it is ready.
 Lowering that size for all tables would have added a build to those that never need it.
 
 **Keys that come twice** are found by sorting hashes, and then comparing the keys of equal hashes. Rows that the commit deletes by position do not count, which is how Flink orders its own.
@@ -36,6 +37,7 @@ Lowering that size for all tables would have added a build to those that never n
 
 `CommitBudgetTest` counts 12 round trips in turn for a declared upsert, as before. Reading the keys for duplicates first made it 13, so that runs beside the copy of the file.
 An undeclared append takes 15 on a table of one cold file: its own keys, and that file's footer and keys. The hashes of small files stay in the cache. Correctness leaves no way without a read of the table.
+On 110 million imported rows with no index, on one busy node with four cores, an append took 1.6 to 2.7 s, and under 0.1 s once the index was ready. One that had to ask for a row's liveness took 9 and 32 s: the scan had run outside the share of CPU that large requests get beside commits, and paid it all back there. It now takes steps, so it is slower on a busy table and stops when its client has gone.
 At level 6 the commit says that its keys are new, which spares it the search for wiped values.
 
 ## What the deleted guards held

@@ -13,6 +13,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.imports.NewPartitions;
+import io.tidemark.engine.settling.KeyIndexing;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.part.PartKind;
@@ -161,6 +162,24 @@ class CommitBudgetTest {
             assertThat(trips).isLessThanOrEqualTo(mostTrips);
             assertThat(dataBytesRead)
                     .isBetween(1L, server.table("t").files().live().bytes() / 100);
+        });
+    }
+
+    @Test
+    void anAppendThatHasToScanManyRowsAsksForAnIndexOnTheKey() {
+        NodeContext eager = new NodeContext(
+                process,
+                store,
+                node.cache(),
+                node.transport(),
+                node.metrics(),
+                Settings.DEFAULT.with(Map.of("key_index_rows", "25")));
+        onATable(server -> {
+            Sender sender = new Sender(Caller.PRESENT, Cookies.of(Map.of()), true, false, false);
+
+            new TableCommitter(eager, server, policy).commit("t", appendTo(server.table("t")), sender);
+
+            assertThat(server.table("t").findIndex(KeyIndexing.NAME)).isPresent();
         });
     }
 

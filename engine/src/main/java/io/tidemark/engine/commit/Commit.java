@@ -8,7 +8,6 @@ import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.engine.receipts.TakenFiles;
-import io.tidemark.engine.settling.KeyIndexing;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.health.RetiredStores;
@@ -162,9 +161,6 @@ public record Commit(
             Outcome outcome = new StagedCommit(term, committed, guard, retired).record();
             if (outcome.recorded()) {
                 ifRecorded.run();
-                if (catalog != null && catalog.keysAreNew()) {
-                    new KeyIndexing(term, leader.builds()).beginForAppends();
-                }
             }
             return outcome.instant();
         } catch (TidemarkException e) {

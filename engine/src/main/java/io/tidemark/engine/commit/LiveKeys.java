@@ -15,11 +15,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -27,7 +27,7 @@ import org.roaringbitmap.RoaringBitmap;
  * later writes by {@link UnwrittenKeys}.
  */
 public final class LiveKeys {
-    private static final int FILES_PER_STEP = 256;
+    private static final int FILES_PER_STEP = 64;
     private static final int PARALLEL_FILES = 16;
     private static final int ROWS_PER_FETCH = 1024;
     /** Up to this size a file costs more in requests than its hashes do in the cache. */
@@ -43,6 +43,8 @@ public final class LiveKeys {
     /** The files with lower ids are known to hold none of the keys alive. A row that compaction moves gets a higher one. */
     private long clearBelow;
 
+    private @Nullable KeyLookups index;
+
     public LiveKeys(TableReader reader, OfferedKeys own) {
         this.reader = reader;
         this.node = reader.context();
@@ -51,17 +53,16 @@ public final class LiveKeys {
 
     /** If it returns, each key has no live row or was written after this state. A further call scans only what is new. */
     public void requireNoneIn(TableState table) {
-        long rows = table.files().live().rows();
-        if (rows == 0) {
+        if (table.files().live().rows() == 0) {
             return;
         }
-        boolean scanIsCheaper = own.rows() > MOST_CACHED_ROWS && rows < SCANNED_PER_LOOKUP * own.rows();
-        Optional<KeyLookups> index = KeyLookups.in(table, reader).filter(_ -> !scanIsCheaper);
+        index = indexIn(table);
         try {
-            if (index.isPresent()) {
-                index.get().lookUp(own::forEach, own.key(), live -> live.forEachRemaining(this::refuse));
-            } else {
+            if (index == null) {
                 own.inShares(Map.of(), hashes -> scan(table, among(hashes)));
+            }
+            if (index instanceof KeyLookups ready) {
+                ready.lookUp(own::forEach, own.key(), live -> live.forEachRemaining(this::refuse));
             }
         } catch (TidemarkException e) {
             // From a write, any other code would mean that it cannot be repeated.
@@ -74,17 +75,23 @@ public final class LiveKeys {
         clearBelow = table.files().nextId();
     }
 
+    private @Nullable KeyLookups indexIn(TableState table) {
+        boolean scanIsCheaper =
+                own.rows() > MOST_CACHED_ROWS && table.files().live().rows() < SCANNED_PER_LOOKUP * own.rows();
+        return scanIsCheaper ? null : KeyLookups.in(table, reader).orElse(null);
+    }
+
     private static LongPredicate among(long[] sorted) {
         HashFilter filter = new HashFilter(sorted.length, KeyHash.BITS);
         Arrays.stream(sorted).forEach(filter::add);
         return hash -> filter.mayContain(hash) && Arrays.binarySearch(sorted, hash) >= 0;
     }
 
-    /** A scan that outlasts its instant goes on from the same file in a later one. */
+    /** A scan that outlasts its instant goes on from the same file in a later one. It gives way to an index that gets ready. */
     private void scan(TableState first, LongPredicate hashes) {
         TableState table = first;
         long from = clearBelow;
-        while (from < table.files().nextId()) {
+        while (index == null && from < table.files().nextId()) {
             try {
                 List<DataFile> files = table.retainedFiles(from, table.files().nextId())
                         .filter(file -> !file.removed())
@@ -95,6 +102,7 @@ public final class LiveKeys {
                 }
                 search(files, table.instant(), hashes);
                 from = files.getLast().id() + 1;
+                index = indexIn(reader.source().known());
             } catch (TidemarkException e) {
                 if (e.code() == ErrorCode.INVALID) {
                     throw e;
@@ -158,7 +166,10 @@ public final class LiveKeys {
     }
 
     private void readHashes(ParquetSource file, Consumer<long[]> batches) {
-        node.parquet().open(file).readKeys(own.key(), keys -> batches.accept(KeyHash.ofAll(keys)));
+        node.parquet().open(file).readKeys(own.key(), keys -> {
+            node.scheduler().betweenSteps();
+            batches.accept(KeyHash.ofAll(keys));
+        });
     }
 
     private void refuse(Object[] key) {

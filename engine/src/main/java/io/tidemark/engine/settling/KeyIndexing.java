@@ -1,5 +1,6 @@
 package io.tidemark.engine.settling;
 
+import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.run.Layout;
@@ -10,6 +11,7 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** Gives a large keyed table that takes writes a record-key index of its own, for as long as its owner has made none. */
 public record KeyIndexing(Term term, Builds builds) {
@@ -26,32 +28,29 @@ public record KeyIndexing(Term term, Builds builds) {
     /** Returns whether it planned the index.  */
     boolean begin() {
         TableState state = term.state();
-        boolean wanted = isWanted(
-                state.files().live().rows() + ROWS_PER_KEY * state.tail().keyCount());
-        if (wanted) {
-            plan();
+        long rows = state.files().live().rows() + ROWS_PER_KEY * state.tail().keyCount();
+        Optional<IndexPlanned> plan = planFor(state, rows, term.node());
+        plan.ifPresent(builds::plan);
+        return plan.isPresent();
+    }
+
+    /** The index that a table should get before an append looks for its keys there. */
+    public static Optional<IndexPlanned> planForAppends(TableState state, NodeContext node) {
+        return planFor(state, TIMES_SOONER_FOR_APPENDS * state.files().live().rows(), node)
+                .filter(_ -> state.indexes().values().stream()
+                        .noneMatch(index ->
+                                index.maintained() && index.spec().terms().identifyRowsOf(state.schema())));
+    }
+
+    private static Optional<IndexPlanned> planFor(TableState state, long rows, NodeContext node) {
+        if (rows < node.settings().keyIndexRows()
+                || state.findIndex(NAME).isPresent()
+                || IndexShare.onKey(state).anyMatch(Index::maintained)) {
+            return Optional.empty();
         }
-        return wanted;
-    }
-
-    /** Follows an append whose keys had to be looked for. It does not wait, and the next append tries again. */
-    public void beginForAppends() {
-        if (isWanted(TIMES_SOONER_FOR_APPENDS * term.state().files().live().rows())) {
-            var unused = term.scheduler().start(this::plan);
-        }
-    }
-
-    private boolean isWanted(long rows) {
-        TableState state = term.state();
-        return rows >= term.settings().keyIndexRows()
-                && state.findIndex(NAME).isEmpty()
-                && IndexShare.onKey(state).noneMatch(Index::maintained);
-    }
-
-    private void plan() {
         List<String> key =
-                term.state().schema().keyColumns().stream().map(Column::name).toList();
-        builds.plan(new IndexPlanned(term.scheduler().uniqueName(), NAME, key, Layout.HASH, 0));
+                state.schema().keyColumns().stream().map(Column::name).toList();
+        return Optional.of(new IndexPlanned(node.scheduler().uniqueName(), NAME, key, Layout.HASH, 0));
     }
 
     /** Drops it once the owner's is ready, or a while after it has failed, so that it is tried again. */

@@ -10,8 +10,10 @@ import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.FreeName;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.AlterTable;
+import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.commit.LiveKeys;
 import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.engine.settling.KeyIndexing;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.iceberg.metadata.Description;
@@ -223,6 +225,10 @@ public final class TableCommitter {
      * commit may also have deleted the key, or only have a hash in common, so the next try looks again.
      */
     private void commitNewKeys(TableState atArrival, Append.Prepared append, SnapshotTerms terms, Caller caller) {
+        // First, since a scan of a huge table may outlast its client. If this fails, the next append asks again.
+        KeyIndexing.planForAppends(atArrival, context).ifPresent(plan -> {
+            var unused = context.scheduler().start(() -> server.execute(atArrival, new CreateIndex(plan)));
+        });
         TableReader reader = server.reader(atArrival);
         LiveKeys live = new LiveKeys(reader, append.keys());
         TableState now = atArrival;
