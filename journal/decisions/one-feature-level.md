@@ -30,10 +30,10 @@ We ran this against real nodes of 0.4.0, of 0.5.0 held at 4, and of 0.5.0 with a
 
 | | Before | After |
 | --- | ---: | ---: |
-| Tests of a level in the main code | 96 | 27 |
+| Tests of a level in the main code | 96 | 26 |
 | `@Since` marks of levels 1 to 5 | 162 | 0 |
 
-Of those 27, seven are new ones for level 6, four keep levels in step, and 16 read old logs and old tables. The main code lost 1,169 lines and gained 589, in 211 files. Much of the gain is reformatting and the check at the start.
+Those figures are from before the module `migrate`. Of the 26, seven are new ones for level 6, three keep levels in step, and 16 read old logs and old tables. The main code lost 1,169 lines and gained 589, in 211 files. Much of the gain is reformatting and the check at the start.
 The estimate was 1,250 lines fewer, and it is 580. Most marks shared their line with a field, and the lower branches were shorter than we thought.
 
 - A mark also left a field out while it was null or zero. Stored records now say so with `@JsonInclude`, and keep their bytes.

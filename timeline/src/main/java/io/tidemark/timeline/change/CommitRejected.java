@@ -8,11 +8,10 @@ import io.tidemark.timeline.state.TableState;
  * @param request names it and all its copies
  */
 public record CommitRejected(String request) implements Change {
-    public static final int FEATURE_LEVEL = 4;
 
     @Override
     public Verdict decide(TableState state) {
-        return Verdict.recordIf(state.header().level() >= FEATURE_LEVEL, state);
+        return Verdict.RECORD;
     }
 
     @Override

@@ -31,7 +31,7 @@ public record FilePage(
         TreePSet<Integer> expired,
         @Nullable PackedFiles packed,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Removal> removals) {
-    public static final int FEATURE_LEVEL = 4;
+
     public static final int LEVEL_OF_REMOVALS = 5;
 
     /** @param places the words of a bit set */
