@@ -15,6 +15,8 @@
 
 Such a table's earlier versions expire once. A removed file keeps only its bound value, in which a guess looks like a real `Z`.
 
+The first version of the fix acted only when the follower looked. In an upgrade from the real 0.5.0, a read by `snapshot_id` got in before that, and still had the guess. Now a server's first read of such a table waits for a look.
+
 An old worker ignores the zone, so naming one needs level 6, and what was bound at level 5 is checked again.
 
 **Tests.** Three in `DeltaFollowingTest`, from `aPartitionsTimeWithNoZoneNeedsItsWriters` on.

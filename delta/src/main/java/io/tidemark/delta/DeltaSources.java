@@ -12,6 +12,7 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
@@ -74,6 +75,14 @@ public final class DeltaSources implements Sources {
     public static String fingerprintOf(SourceSnapshot version) {
         Commit.Mark mark = Commit.Mark.parse(version.listing());
         return mark.size() + ":" + mark.checksum();
+    }
+
+    @Override
+    public boolean mayHaveMisread(TableState table) {
+        return table.following() instanceof Following following
+                && following.source().delta()
+                && following.position() instanceof SourceSnapshot position
+                && new PartitionTimes(table.schema(), null, table).mayHaveBeenGuessed(position);
     }
 
     @Override

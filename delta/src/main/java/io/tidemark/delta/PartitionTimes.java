@@ -5,6 +5,7 @@ import io.tidemark.core.FeatureLevel;
 import io.tidemark.engine.command.FollowCommand.NameZone;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
@@ -13,7 +14,6 @@ import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +21,18 @@ import org.jspecify.annotations.Nullable;
  * The timestamps by which a table may be partitioned. Releases up to 0.5.0 took those with no zone for UTC, so a followed version
  * notes the feature level under which its files were bound. Below that of zones, an old worker may still have done it.
  *
+ * @param partitioning the names of the present partition columns, if they are known
  * @param state of the table that follows, if it is known
  */
-record PartitionTimes(DeltaLog.Latest latest, @Nullable TableState state) {
+record PartitionTimes(
+        Schema schema,
+        @Nullable List<String> partitioning,
+        @Nullable TableState state) {
     private static final String LEVEL = "level";
+
+    PartitionTimes(DeltaLog.Latest latest, @Nullable TableState state) {
+        this(latest.columns().schema(), latest.metadata().partitionColumns(), state);
+    }
 
     @Nullable
     String zone() {
@@ -40,19 +48,20 @@ record PartitionTimes(DeltaLog.Latest latest, @Nullable TableState state) {
 
     /** The retained versions may be of a time when the table was partitioned otherwise. */
     boolean mayHaveBeenGuessed(SourceSnapshot followed) {
-        List<String> partitioning = Objects.requireNonNullElse(latest.metadata().partitionColumns(), List.of());
         return state != null
                 && columns().findAny().isPresent()
                 && DeltaJson.read(followed.listing(), JsonNode.class)
                                 .path(LEVEL)
                                 .asInt()
                         < level()
-                && hadTimes(state, partitioning);
+                && hadTimes(state);
     }
 
-    private boolean hadTimes(TableState table, List<String> partitioning) {
+    private boolean hadTimes(TableState table) {
         FileQuery withValues = FileQuery.with(FileTrait.WITH_PATH_VALUES);
-        boolean now = columns().anyMatch(column -> partitioning.stream().anyMatch(column.name()::equalsIgnoreCase));
+        boolean now = columns()
+                .anyMatch(column ->
+                        partitioning == null || partitioning.stream().anyMatch(column.name()::equalsIgnoreCase));
         return table.files()
                 .matching(now ? withValues : withValues.and(FileQuery.with(FileTrait.REMOVED)))
                 .anyMatch(file -> areIn(file.source().binding()));
@@ -67,7 +76,6 @@ record PartitionTimes(DeltaLog.Latest latest, @Nullable TableState state) {
     }
 
     private Stream<Column> columns() {
-        return latest.columns().schema().columns().stream()
-                .filter(column -> column.type() == Type.Primitive.TIMESTAMPTZ);
+        return schema.columns().stream().filter(column -> column.type() == Type.Primitive.TIMESTAMPTZ);
     }
 }

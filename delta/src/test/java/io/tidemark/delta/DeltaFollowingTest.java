@@ -955,6 +955,9 @@ class DeltaFollowingTest {
             level = FeatureLevel.NEWEST;
             guessesUtc = false;
         });
+        await().until(() -> server.table("t").header().level() == level);
+        assertThat(sources(store).mayHaveMisread(server.table("t"))).isTrue();
+        assertThat(rowsOrErrorAt(1)).isEqualTo(ErrorCode.NOT_READY);
         await().untilAsserted(() -> assertThatThrownBy(() -> column("seen")).hasMessageContaining("--zone"));
         assertThat(Following.isOutdated(server.table("t"), server.table("t").instant()))
                 .isTrue();

@@ -60,6 +60,11 @@ public interface Sources {
         return Optional.empty();
     }
 
+    /** As {@link SourceHead#mayHaveMisread}, as far as the table alone can tell. It makes no request. */
+    default boolean mayHaveMisread(TableState table) {
+        return false;
+    }
+
     /** The part of these that reads Iceberg's catalogs. */
     default Sources catalogs() {
         return this;

@@ -59,6 +59,8 @@ public final class SourceView {
     /** The same for each of the last instants that it reached. */
     private final NavigableMap<Long, Moment> reachedAt = new ConcurrentSkipListMap<>();
 
+    private volatile boolean foundUnguessed;
+
     private final SourceDoubts doubts;
     private @Nullable OverwriteChecks overwrites;
 
@@ -150,7 +152,18 @@ public final class SourceView {
         return doubts.areRight(table.known(), instant);
     }
 
+    /** Only a look at the source outdates what an earlier release has guessed, and a read of the past makes none. */
+    private void awaitLookIfMisread() {
+        if (caughtUp == null && !foundUnguessed) {
+            if (host.node().sources().mayHaveMisread(table.known())) {
+                catchUp();
+            }
+            foundUnguessed = true;
+        }
+    }
+
     private Optional<Long> findInstant(long snapshotId) {
+        awaitLookIfMisread();
         Predicate<Snapshot> wanted = snapshot -> snapshot.id() == snapshotId && snapshotId != SourceSnapshot.NO_ID;
         return lastInstant(wanted)
                 .filter(_ -> !Following.lacksDeletes(table.known()))
@@ -196,6 +209,7 @@ public final class SourceView {
 
     /** See {@link Following.Notes#requireReadable}. */
     public void requireReadable(@Nullable List<String> columns) {
+        awaitLookIfMisread();
         if (table.known().following() instanceof Following following) {
             following.noted().requireReadable(columns);
         }
