@@ -2,6 +2,7 @@
 
 With --control that release does not forget the file, and the write is refused.
 """
+# Fixed.
 
 from rig import CONTROL, attempt, run
 

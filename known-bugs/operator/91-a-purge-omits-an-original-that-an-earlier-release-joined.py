@@ -3,6 +3,7 @@ and the purge does not name that file.
 
 With --control this release joins them.
 """
+# Fixed.
 
 from rig import CONTROL, run
 

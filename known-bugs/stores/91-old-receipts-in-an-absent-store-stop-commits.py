@@ -2,6 +2,7 @@
 
 With --control this release takes the import.
 """
+# Fixed.
 
 import os
 import time
@@ -25,6 +26,7 @@ def case(site):
         time.sleep(1.5)
         node.insist("POST", "/v1/tables/t/clean", {})
     node = node.upgraded()
+    wait_for("the end of its migration", lambda: node.call("GET", "/v1/tables/t")["feature_level"] >= 6)
     data.rename(site.folder / "away")
     got = attempt(lambda: node.commit("t", files=[file.as_uri()]))
     return got is None, f"expected a commit, got {got or 'one'}"

@@ -2,17 +2,24 @@ package io.tidemark.interop;
 
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.Caller;
-import io.tidemark.engine.cluster.server.NewFollowers;
+import io.tidemark.engine.cluster.server.FreeName;
+import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.engine.command.FollowCommand;
+import io.tidemark.engine.lookup.Answer;
+import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.engine.source.Sources;
@@ -20,18 +27,24 @@ import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.iceberg.follow.IcebergSources;
 import io.tidemark.interop.source.RestCatalogServer;
+import io.tidemark.migrate.AllMigrations;
 import io.tidemark.store.FolderStore;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.log.LogMemory;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.SourceName;
+import io.tidemark.timeline.state.TableHeader;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -61,10 +74,45 @@ class FollowUpgradeTest {
 
     private final AtomicReference<Server> reached = new AtomicReference<>();
     private volatile boolean upgraded;
+    private volatile int agreedLevel = FeatureLevel.NEWEST;
 
     @ParameterizedTest
     @CsvSource({"LHR, true", "JFK, false"})
     void historyIsKeptUnlessAValueChanges(String inFile, boolean kept) throws IOException {
+        followTwoFiles("", inFile, (server, source) -> {
+            long first = server.table("parcels").snapshots().firstKey();
+            // As after an upgrade, the rules are no longer those under which the last snapshot was followed.
+            source.updateProperties()
+                    .set(TableProperties.DEFAULT_NAME_MAPPING, MAPPING + " ")
+                    .commit();
+            server.source("parcels").catchUp();
+            assertThat(server.table("parcels").snapshots().containsKey(first)).isEqualTo(kept);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LHR, true", "JFK, false"})
+    void filesWithFieldIdsAreBoundAgainAndNotReadUntilThen(String inFile, boolean kept) throws IOException {
+        agreedLevel = FeatureLevel.LEAST;
+        followTwoFiles(" = 1", inFile, (server, _) -> {
+            long first = server.table("parcels").snapshots().firstKey();
+            assertThatThrownBy(() -> server.reader("parcels").scan(ReadOptions.LATEST))
+                    .hasMessageContainingAll("0.3.0", "feature level 6");
+
+            agreedLevel = FeatureLevel.NEWEST;
+            await().until(() -> server.table("parcels").header().level() == FeatureLevel.NEWEST);
+
+            List<Object> depots = new ArrayList<>();
+            try (Answer answer = server.reader("parcels").scan(ReadOptions.LATEST)) {
+                answer.forEachRemaining(row -> depots.add(row[0]));
+            }
+            assertThat(depots).containsExactly("LHR", "LHR");
+            assertThat(server.table("parcels").snapshots().containsKey(first)).isEqualTo(kept);
+        });
+    }
+
+    private void followTwoFiles(String fieldId, String inFile, BiConsumer<Server, Table> afterUpgrade)
+            throws IOException {
         Path lake = Files.createDirectories(folder.resolve("lake"));
         ObjectStore store = new FolderStore(folder.resolve("store"));
         ImportPolicy policy = new ImportPolicy(List.of(lake.toUri()), List.of());
@@ -86,34 +134,39 @@ class FollowUpgradeTest {
                     SCHEMA,
                     PartitionSpec.builderFor(SCHEMA).identity("depot").build(),
                     Map.of(TableProperties.DEFAULT_NAME_MAPPING, MAPPING));
-            add(source, lake.resolve("a.parquet"), inFile);
-            try (Server server = new Server(node, "server", policy);
+            add(source, lake.resolve("a.parquet"), fieldId, inFile);
+            Membership membership = new Membership() {
+                @Override
+                public int agreedLevel() {
+                    return agreedLevel;
+                }
+            };
+            try (Server server = new Server(node, "server", policy, membership, LogMemory.NONE, new AllMigrations());
                     Worker worker = new Worker(node, "worker", 1)) {
                 reached.set(server);
                 server.start();
                 worker.start();
-                long first = new NewFollowers(node, server)
-                        .create("parcels", new SourceName("lake", "db.parcels"), Retention.DEFAULT, Caller.PRESENT)
-                        .snapshots()
-                        .lastKey();
-                add(source, lake.resolve("b.parquet"), inFile);
+                SourceName name = new SourceName("lake", "db.parcels");
+                SourceHead head = sources.look(name);
+                FreeName vacancy = server.vacancy("parcels", Caller.PRESENT);
+                // Its ids are derived only from a later instant, as if it had been made below level 3.
+                TableHeader header = new TableHeader(
+                                vacancy.newId(scheduler), "parcels", head.schema(), Retention.DEFAULT, false)
+                        .noting(HeaderNote.IDS_DERIVED_FROM, 1000L);
+                server.createTable(vacancy, header, List.of(new FollowCommand.BeginFollowing(name, head.uuid())));
+                add(source, lake.resolve("b.parquet"), fieldId, inFile);
                 server.source("parcels").catchUp();
 
                 upgraded = true;
-                // As after an upgrade, the rules are no longer those under which the last snapshot was followed.
-                source.updateProperties()
-                        .set(TableProperties.DEFAULT_NAME_MAPPING, MAPPING + " ")
-                        .commit();
-                server.source("parcels").catchUp();
-                assertThat(server.table("parcels").snapshots().containsKey(first))
-                        .isEqualTo(kept);
+                afterUpgrade.accept(server, source);
             }
         }
     }
 
-    /** A file with no field ids, in the partition LHR. */
-    private static void add(Table source, Path path, String depot) throws IOException {
-        MessageType type = MessageTypeParser.parseMessageType("message m { optional binary depot (STRING); }");
+    /** A file in the partition LHR. */
+    private static void add(Table source, Path path, String fieldId, String depot) throws IOException {
+        MessageType type =
+                MessageTypeParser.parseMessageType("message m { optional binary depot (STRING)" + fieldId + "; }");
         try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(path))
                 .withType(type)
                 .build()) {

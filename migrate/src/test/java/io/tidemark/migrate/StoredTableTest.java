@@ -13,6 +13,7 @@ import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Compact;
@@ -36,12 +37,17 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.LevelRaised;
+import io.tidemark.timeline.change.Rested;
 import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.change.TableDropped;
 import io.tidemark.timeline.log.Catalog;
+import io.tidemark.timeline.log.LiveNames;
 import io.tidemark.timeline.log.LogMemory;
+import io.tidemark.timeline.log.Sequencer;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Event;
@@ -65,7 +71,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -73,6 +83,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every release must open the tables that earlier ones stored, give the same answers, and go on writing to them. */
@@ -212,6 +224,74 @@ class StoredTableTest {
         assertThat(snapshotIds()).startsWith(known.toArray(Long[]::new));
     }
 
+    static Stream<String> formats() {
+        return IntStream.rangeClosed(1, 10).mapToObj(number -> "format-" + number);
+    }
+
+    @ParameterizedTest
+    @MethodSource("formats")
+    void aRestingTableIsMigratedBeforeTwoServersReadIt(String format) throws IOException {
+        Properties facts = load(format, location -> true);
+        leave(new Rested(null));
+        Map<String, Server> reachable = new ConcurrentHashMap<>();
+        try (RunningServer one = new RunningServer(reachable, "one", store, new AllMigrations(), FeatureLevel.LEAST);
+                RunningServer two =
+                        new RunningServer(reachable, "two", store, new AllMigrations(), FeatureLevel.LEAST)) {
+            List<TableState> served = scheduler.map(
+                    List.of(one, two),
+                    2,
+                    each -> each.server.reader(TABLE).source().fresh());
+
+            assertThat(served).allSatisfy(StoredTableTest::assertMigrated);
+            assertAnswers(two.server, STEPS - 1, Long.parseLong(facts.getProperty("instant" + (STEPS - 1))), false);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("formats")
+    void aDroppedTableFreesItsNameButNoInstant(String format) throws IOException {
+        load(format, location -> true);
+        TableState dropped = leave(new TableDropped(false));
+        start();
+
+        assertThat(server.findTable(TABLE)).isEmpty();
+        assertThat(server.tableNames()).isSubsetOf(TABLE);
+        TableState next = server.createTable(new TableDefinition(TABLE, dropped.schema(), Retention.DEFAULT));
+        assertThat(next.history().firstKey()).isGreaterThan(dropped.instant());
+        assertThat(new LiveNames(store).instantAfterDrops(TABLE)).isGreaterThan(dropped.instant());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"format-1, 1", "format-1, 2", "format-6, 0", "format-6, 1", "format-6, 2", "format-8, 1"})
+    void aCrashInTheMigrationLeavesTheRestToTheNextServer(String format, int puts) throws IOException {
+        Properties facts = load(format, location -> true);
+        leave(new Rested(null));
+        DyingStore dying = new DyingStore(store, puts);
+        try (RunningServer first =
+                new RunningServer(new ConcurrentHashMap<>(), URL, dying, new AllMigrations(), FeatureLevel.NEWEST)) {
+            CompletableFuture<?> read = scheduler.fork(() -> first.server.table(TABLE));
+            await().until(dying::isDead);
+            assertThat(read.state()).isNotEqualTo(Future.State.SUCCESS);
+        }
+        start();
+
+        assertMigrated(server.table(TABLE));
+        assertAnswers(STEPS - 1, Long.parseLong(facts.getProperty("instant" + (STEPS - 1))), false);
+    }
+
+    private static void assertMigrated(TableState table) {
+        assertThat(table.header().level()).isGreaterThanOrEqualTo(FeatureLevel.LEAST);
+        assertThat(InputProperties.notesAllGuesses(table.header())).isTrue();
+    }
+
+    /** As the release that stored it would, at its level. */
+    private TableState leave(Change last) {
+        Timeline timeline = timeline();
+        try (Sequencer old = Sequencer.takeOver(timeline, scheduler, timeline.fresh(), "old")) {
+            return scheduler.await(old.submit(last, Duration.ZERO)).state();
+        }
+    }
+
     private void readAndWrite(Properties facts) {
         start();
         if (!facts.containsKey("ids")) {
@@ -230,6 +310,10 @@ class StoredTableTest {
     }
 
     private void assertAnswers(int step, long instant, boolean afterDeletion) {
+        assertAnswers(server, step, instant, afterDeletion);
+    }
+
+    private static void assertAnswers(Server server, int step, long instant, boolean afterDeletion) {
         Map<Long, Object[]> expected = new TreeMap<>();
         for (int earlier = 0; earlier <= step; earlier++) {
             for (long id : ids(earlier)) {

@@ -27,6 +27,7 @@ import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.parquet.TimesOfDay;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
@@ -44,6 +45,7 @@ import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -61,6 +63,7 @@ import org.junit.jupiter.api.Test;
 /** Each file holds one o'clock, as pyarrow wrote it. */
 class TimeUnitsTest {
     private static final String LAKE = "file:///lake/";
+    private static final String PLAIN = "plain";
     private static final long NANOSECONDS = 3_600_000_000_000L;
     private static final Schema SCHEMA = Schemas.create(
             List.of(new ColumnDefinition("id", "long", false), new ColumnDefinition("at", "long", false)), List.of());
@@ -116,6 +119,36 @@ class TimeUnitsTest {
                 .forEach(file -> store.delete(List.of(file.source().location())));
         TableReader restarted = new TableReader(node, server.reader("t").source());
         assertThatThrownBy(() -> restarted.scan(ReadOptions.LATEST)).hasMessageContainingAll("'at'", "nanoseconds");
+    }
+
+    @Test
+    void everyFooterCountsAndOnlyATableWithNoOtherUnitIsSparedThem() {
+        List<String> units = new ArrayList<>(Collections.nCopies(200, PLAIN));
+        units.set(1, "us");
+        units.set(2, "ns");
+        importAsTheFirstRelease(units);
+        noteIfSound();
+
+        assertThatThrownBy(() -> times(ReadOptions.LATEST)).hasMessageContainingAll("'at'", "nanoseconds");
+    }
+
+    @Test
+    void aMigratedTableWithNoOtherUnitNeedsNoFooters() {
+        importAsTheFirstRelease(List.of(PLAIN, "us"));
+        noteIfSound();
+        looksAtFiles.set(0);
+
+        TableState table = server.table("t");
+        assertThat(new OldTimeUnits(node).mixture(table, table.instant(), SCHEMA.columns().stream()))
+                .isEmpty();
+        assertThat(looksAtFiles).hasValue(0);
+    }
+
+    private void noteIfSound() {
+        server.execute("t", (Command) leader -> {
+            new OldTimeUnits(node).noteIfSound(leader.term());
+            return 0;
+        });
     }
 
     @Test
@@ -252,6 +285,14 @@ class TimeUnitsTest {
 
     private String save(String unit) {
         String location = LAKE + scheduler.uniqueName();
+        if (unit.equals(PLAIN)) {
+            ByteArrayOutputStream plain = new ByteArrayOutputStream();
+            ParquetWriter writer = new ParquetWriter(SCHEMA.columns(), plain);
+            writer.write(new Object[] {1L, null});
+            writer.finish(location);
+            store.put(location, plain.toByteArray());
+            return location;
+        }
         try (InputStream bytes = TimeUnitsTest.class.getResourceAsStream("one-oclock-" + unit + ".parquet")) {
             store.put(location, bytes.readAllBytes());
         } catch (IOException e) {
