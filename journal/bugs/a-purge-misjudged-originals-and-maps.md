@@ -8,7 +8,7 @@ Outside tests of erasure found three wrong reports.
 | `caveats/30` | A list of originals was lost with its witness, and nothing was named. | Only the witness said that there was a list. | Lists have numbers, and the table's state has the last. |
 | `stores/15` | Maps of pages were called foreign objects. | The report did not know their folder. | A map is judged with its file. |
 
-The first two need feature level 5. Files that were forgotten before stay unknown. After any deletion all the earlier originals are named, since nothing says which of them had the row.
+The first two need feature level 5. Files that were forgotten before stayed unknown until [the migration](what-earlier-releases-left-in-the-store.md) looked for them. After any deletion all the earlier originals are named, since nothing says which of them had the row.
 
 An operator used to end the report of a lost list by deleting its witness. That is the very state of `caveats/30`, so the report then asks for an empty object instead.
 

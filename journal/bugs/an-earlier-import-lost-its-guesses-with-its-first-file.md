@@ -8,6 +8,6 @@
 
 **Cost.** One record, once, in such a table. A `--declare` at that very moment may have to be repeated.
 
-**What is left.** If an earlier release has already forgotten the file, the table is like one that was created with declared types and then imported into, where `007` must be 7. A numeric key is guarded in both.
+**What is left.** If an earlier release has already forgotten the file, the table is like one that was created with declared types and then imported into, where `007` must be 7. A numeric key is guarded in both. Later, [the migration](what-earlier-releases-left-in-the-store.md) took both for guesses, and replaced this fix.
 
 **Test.** `UnclearInputTest.anImportOfAnEarlierReleaseStaysGuardedOnceItsFirstFileIsForgotten`.

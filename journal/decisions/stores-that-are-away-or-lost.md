@@ -22,7 +22,7 @@ With that store away, a cold server answered every commit with 503. With it lost
 
 The runs of files' receipts had the same fault with no twin at all. A large import writes one, and each later commit of files asks it, so one absent data store stopped them all.
 Twins would have needed a second path in the reader and the merge. These runs are small and seldom written, so they now go to the main store, without which nothing commits anyway.
-A run that is already in a data store stays there until it is merged. The remaining copy of a run of request ids gets no new twin after a retirement, and expires within the period of requests.
+A run that is already in a data store stayed there until it was merged, and is now moved by [the migration](migrating-at-open.md). The remaining copy of a run of request ids gets no new twin after a retirement, and expires within the period of requests.
 
 ## Runs
 
