@@ -2,10 +2,15 @@ package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.SystemScheduler;
 import io.tidemark.minio.MinioServer;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Stores;
+import io.tidemark.timeline.log.Catalog;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -51,6 +56,15 @@ final class StoredCluster implements AutoCloseable {
                 .toList();
     }
 
+    TableState stateOf(String table) {
+        String id = new Catalog(bucket("main")).latest(table).orElseThrow().tableId();
+        try (SystemScheduler scheduler = new SystemScheduler()) {
+            return new Timeline(new TableLog(bucket("main"), id), scheduler)
+                    .fresh()
+                    .state();
+        }
+    }
+
     /** Returns its URL. */
     String startNode(String options) throws IOException {
         launch("node --store s3://main --allow s3://lake --catalog lake=lake.properties --listen 127.0.0.1:0 --slots 2 "
@@ -69,6 +83,10 @@ final class StoredCluster implements AutoCloseable {
     void stopNode() {
         process.destroy();
         process.onExit().join();
+    }
+
+    void killNode() {
+        process.destroyForcibly().onExit().join();
     }
 
     void runWithNoNode(String command) throws IOException {

@@ -41,9 +41,8 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.inmemory.InMemoryCatalog;
-import org.apache.iceberg.mapping.MappingUtil;
-import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
 
 /** Has a node store each kind of object that outlasts a stop. */
@@ -73,7 +72,7 @@ final class StoredClusterMaker {
 
     void make() throws IOException, InterruptedException {
         start("--data-store s3://data --data-store s3://lost " + SMALL_UNITS);
-        followDelta();
+        followDelta("");
         cluster.stopNode();
         cluster.bucket("lost").delete(cluster.objects("lost"));
         cluster.runWithNoNode("retire-store s3://lost --store s3://main");
@@ -95,25 +94,20 @@ final class StoredClusterMaker {
         cluster.stopNode();
     }
 
-    /** The few notes and witnesses that the stores of {@link #make} lack. */
-    void makeNotes() throws IOException, InterruptedException {
-        // A table that begins at level 5 needs no note on its first deletes.
-        start("--feature-level 4 --set upkeep_millis=3600000");
-        followAFileWithNoFieldIds();
-        cluster.stopNode();
-
+    void makeLevelSix() throws IOException {
         start("--level-delay-seconds 1 --set upkeep_millis=3600000");
-        Site.eventually().until(() -> cluster.objects("main").contains("catalog/@level/5"));
-        shell.ok("index verify iceberg id");
-        shell.ok("table create dropped id:long");
-        shell.ok("write dropped - --format csv", "id\n1\n");
-        shell.ok("table drop dropped --yes");
+        Site.eventually().until(() -> cluster.objects("main").contains("catalog/@level/6"));
+        shell.ok("table create runs id:long --key id --retain 36500d");
+        shell.ok("table input runs --ignore-folders run");
+        lake.put("runs/run=1/a.parquet", PlainFile.of(3, 3));
+        shell.ok("write runs - --format csv", "id\n1\n");
+        cluster.killNode();
 
-        shell.ok("table create settings id:long note:string --key id");
-        shell.ok("table input settings --missing-columns refuse");
-        shell.ok("table input settings --missing-columns null");
-        shell.ok("write settings - --format csv", "id,note\n1,first\n");
-        shell.ok("clean settings --purge");
+        start("--set upkeep_millis=3600000");
+        shell.ok("write runs - --format csv", "id\n2\n");
+        shell.ok("clean runs --purge");
+        followDelta(" --zone Europe/London");
+        followAColumnWithADefault();
         cluster.stopNode();
     }
 
@@ -128,27 +122,21 @@ final class StoredClusterMaker {
         }
     }
 
-    private void followAFileWithNoFieldIds() throws IOException {
-        Schema ids = new Schema(required(1, "id", Types.LongType.get()));
-        String key = "warehouse/db/parcels/data/plain.parquet";
-        byte[] file = PlainFile.of(1, 3);
-        lake.put(key, file);
+    private void followAColumnWithADefault() throws IOException {
         try (InMemoryCatalog catalog = sourceCatalog()) {
-            Table source = catalog.buildTable(SOURCE, ids)
-                    .withProperty(
-                            TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(MappingUtil.create(ids)))
+            Table source = catalog.buildTable(SOURCE, PARCELS)
+                    .withProperty(TableProperties.FORMAT_VERSION, "3")
                     .create();
             source.newAppend()
-                    .appendFile(DataFiles.builder(PartitionSpec.unpartitioned())
-                            .withPath("s3://lake/" + key)
-                            .withFileSizeInBytes(file.length)
-                            .withRecordCount(3)
-                            .build())
+                    .appendFile(dataFile("first", Stream.<Object[]>of(new Object[] {1L, "P1"})))
+                    .commit();
+            source.updateSchema()
+                    .addColumn("rank", Types.IntegerType.get(), Expressions.lit(5))
                     .commit();
             publish(source, 1);
         }
         shell.ok("follow iceberg lake.db.parcels --retain 36500d");
-        shell.ok("index create iceberg id");
+        shell.ok("index create iceberg rank");
     }
 
     private static InMemoryCatalog sourceCatalog() {
@@ -163,14 +151,14 @@ final class StoredClusterMaker {
         shell = cluster.shell(url);
     }
 
-    private void followDelta() throws IOException {
+    private void followDelta(String options) throws IOException {
         Path example = Path.of("../examples/delta");
         try (Stream<Path> files = Files.walk(example)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
                 lake.put("delta/" + example.relativize(file), Files.readAllBytes(file));
             }
         }
-        shell.ok("follow delta --delta s3://lake/delta --retain 36500d");
+        shell.ok("follow delta --delta s3://lake/delta --retain 36500d" + options);
         shell.ok("index create delta postcode");
     }
 

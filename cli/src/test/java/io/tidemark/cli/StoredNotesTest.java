@@ -3,13 +3,9 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.parquet.TrueBounds;
 import io.tidemark.minio.MinioServer;
-import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.log.Catalog;
-import io.tidemark.timeline.log.TableLog;
-import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
@@ -36,19 +32,13 @@ class StoredNotesTest {
     private static Shell shell;
 
     @BeforeAll
-    static void start(@TempDir Path folder, @TempDir Path forMaker) throws IOException, InterruptedException {
+    static void start(@TempDir Path folder) throws IOException {
         assumeTrue(MinioServer.isRequiredOrInstalled());
-        if (Boolean.getBoolean("tidemark.regenerate")) {
-            try (StoredCluster made = new StoredCluster(forMaker)) {
-                new StoredClusterMaker(made).makeNotes();
-                made.save(SAVED);
-            }
-        }
         cluster = new StoredCluster(folder);
         cluster.load(SAVED);
         // A node could write the notes again, so they are read before it starts.
-        followed = stateOf("iceberg");
-        dropped = stateOf("dropped");
+        followed = cluster.stateOf("iceberg");
+        dropped = cluster.stateOf("dropped");
         cluster.bucket("main").delete(List.of(Catalog.locationOf("dropped", 0)));
         url = cluster.startNode("--set upkeep_millis=3600000");
         shell = cluster.shell(url);
@@ -71,7 +61,7 @@ class StoredNotesTest {
     void aDroppedTableWhoseEntryIsLostFreesNoInstant() {
         shell.ok("table create dropped id:long");
 
-        assertThat(stateOf("dropped").history().firstKey()).isGreaterThan(dropped.instant());
+        assertThat(cluster.stateOf("dropped").history().firstKey()).isGreaterThan(dropped.instant());
     }
 
     @Test
@@ -80,13 +70,5 @@ class StoredNotesTest {
 
         assertThat(reply.statusCode()).isEqualTo(400);
         assertThat(reply.body()).contains("late copy");
-    }
-
-    private static TableState stateOf(String name) {
-        ObjectStore store = cluster.bucket("main");
-        String id = new Catalog(store).latest(name).orElseThrow().tableId();
-        try (SystemScheduler scheduler = new SystemScheduler()) {
-            return new Timeline(new TableLog(store, id), scheduler).fresh().state();
-        }
     }
 }
