@@ -4,6 +4,8 @@
 
 **Cause.** [The fix](an-older-delta-table-confused-two-spellings.md) needs level 5, and a cluster could be held below it.
 
-**Fix.** [No table runs below level 5.](../decisions/one-feature-level.md)
+**Half of a fix.** [No table runs below level 5.](../decisions/one-feature-level.md) That ends it for removals that come once the table has its exact spellings.
+
+**Still open.** The follower learns those only after it has reached the source's current version. So a removal that its first catching up after the upgrade meets is still followed by the old rule. The first port of the script committed the removal just after the upgrade, and passed or failed by that race. It now commits it while the node is stopped.
 
 **Test.** In `following/73`, release 0.5.0 now follows the table at level 4, and this release meets the removal. `StartingLevelTest` covers the refusal of lower levels.

@@ -1,6 +1,6 @@
 """Below feature level 5, the removal of `depot%3DLHR/a.parquet` takes `depot=LHR/a.parquet`, which to Delta is another file.
 
-The script writes the log itself. Release 0.5.0 makes the table at level 4, or with --control at 5, and this release opens it.
+The script writes the log itself. Release 0.5.0 makes the table at level 4, or with --control at 5, and this release opens it after the removal.
 """
 # Fixed.
 
@@ -24,8 +24,9 @@ def case(site):
     node = site.node(f"--feature-level={5 if CONTROL else 4}", release="ef6a044d")
     node.insist("POST", "/v1/follows", {"table": "t", "delta": log.parent.as_uri()})
     assert node.rows("t") == [{"id": 1}]
-    node.upgraded()
+    node.stop()
     commit(1, {"remove": {"path": "depot%3DLHR/a.parquet", "deletionTimestamp": 2, "dataChange": True}})
+    node.upgraded()
     got = node.insist("GET", "/v1/tables/t/rows")["rows"]
     return got == [{"id": 1}], f"expected the row 1, got {got}"
 
