@@ -16,18 +16,20 @@ final class WipeMutations {
                     "Pass them over",
                     new Edit("WipeGuard", "rival -> check(rival, open)", "rival -> {}")),
             new Mutation(
-                    "append-rivals",
-                    "An append that may replace no row is compared with the commits in the sequencer's queue",
-                    "Compare it only with the decided ones",
-                    new Edit("UnwrittenKeys", "Stream.concat(decided, keysOf(queued))", "decided")),
+                            "append-rivals",
+                            "An append that may replace no row is compared with the commits in the sequencer's queue",
+                            "Compare it only with the decided ones",
+                            new Edit("UnwrittenKeys", "Stream.concat(decided, keysOf(queued))", "decided"))
+                    .shownBy("UnwrittenKeysTest#aRivalThatIsNot*"),
             new Mutation(
-                    "append-late-import",
-                    "An append that may replace no row is refused by a first import after its last check of keys",
-                    "Let it pass",
-                    new Edit(
-                            "SnapshotTerms",
-                            "if (keysComparedThrough != null) {",
-                            "if (keysComparedThrough != null && id < 0) {")));
+                            "append-late-import",
+                            "An append that may replace no row is refused by a first import after its last check of keys",
+                            "Let it pass",
+                            new Edit(
+                                    "SnapshotTerms",
+                                    "if (keysComparedThrough != null) {",
+                                    "if (keysComparedThrough != null && id < 0) {"))
+                    .shownBy("UnwrittenKeysTest#aFirstImport*"));
 
     private WipeMutations() {}
 }
