@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A table's latest version in the engine's terms. A snapshot's id is its version. */
 final class DeltaHead implements SourceHead {
-    /** Writers escape none of these. */
-    private static final Pattern PLAIN_PATH = Pattern.compile("[\\w./=-]*");
 
     /** Delta's writers give a field this name in a file only if that is its physical one. */
     private static final Pattern OWN_NAME = Pattern.compile("col-[0-9a-f-]{36}|element|item|key|value");
@@ -293,14 +291,6 @@ final class DeltaHead implements SourceHead {
                 || (latest.metadata().mapping().equals("id")
                         && binding.names() instanceof FieldNames bound
                         && !bound.byColumnId().values().stream().allMatch(OWN_NAME.asMatchPredicate()));
-    }
-
-    @Override
-    public boolean confusesSpellingsOf(String location) {
-        return !names.exactPaths()
-                && !PLAIN_PATH
-                        .matcher(location.replace(log.table().place(), ""))
-                        .matches();
     }
 
     @Override

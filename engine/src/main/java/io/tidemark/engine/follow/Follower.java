@@ -119,7 +119,6 @@ public final class Follower {
 
     private volatile @Nullable Long askedNanos;
     private long takenInNanos;
-    private boolean triedExactPaths;
     private boolean lackedDeletesInThisTerm;
     private volatile long polledNanos;
     private volatile boolean lookFailed;
@@ -486,7 +485,7 @@ public final class Follower {
     private Reached followAndReport() {
         long startNanos = term.scheduler().nanoTime();
         try {
-            SourceHead head = withExactPaths(reachCurrent());
+            SourceHead head = reachCurrent();
             report(null);
             if (Following.lacksDeletes(term.state())) {
                 hasBacklog = true;
@@ -514,20 +513,18 @@ public final class Follower {
         }
     }
 
-    /** A table that cannot get them is still followed rightly, at a higher cost, so a term tries once. */
-    private SourceHead withExactPaths(SourceHead head) {
-        if (triedExactPaths
-                || checks.isRunning()
-                || !(head.withExactPaths(term.state().header().level()).orElse(null) instanceof SourceHead exact)) {
+    /** Before the table goes any further, since a commit may name another spelling of a path that it has. */
+    private SourceHead withExactPaths(Mirror mirror, SourceHead head) {
+        if (!(head.withExactPaths(term.state().header().level()).orElse(null) instanceof SourceHead exact)
+                || !(following().position() instanceof SourceSnapshot position)) {
             return head;
         }
-        triedExactPaths = true;
-        return term.lifetime()
-                        .attempt(
-                                "Learning the paths of " + following().source(),
-                                () -> Objects.requireNonNull(mirror).respell(exact))
-                ? exact
-                : head;
+        try {
+            mirror.respell(head, exact, head.stillHas(position) ? position : head.current());
+        } catch (MissingObjectException cleanedAway) {
+            mirror.respell(head, exact, head.current());
+        }
+        return exact;
     }
 
     /** The source's cleanup may take the files of what was its current snapshot, or an old part of its log, so a failure counts only if it stays. */
@@ -546,8 +543,7 @@ public final class Follower {
         for (int attempt = 1; ; attempt++) {
             long startNanos = term.scheduler().nanoTime();
             try {
-                reach(head);
-                return head;
+                return reach(head);
             } catch (TidemarkException e) {
                 if (e.code() == ErrorCode.UNAVAILABLE) {
                     throw e;
@@ -588,7 +584,13 @@ public final class Follower {
         }
     }
 
-    private void reach(SourceHead head) {
+    /** Returns the head as the table now sees it. */
+    private SourceHead reach(SourceHead found) {
+        if (mirror == null) {
+            mirror = new Mirror(
+                    term, room, outdated, () -> progressNanos = term.scheduler().nanoTime());
+        }
+        SourceHead head = withExactPaths(mirror, found);
         Following.Notes notes = new Following.Notes(head.memory(), head.unreadable());
         // No read may find a column both left out and not noted.
         Map<String, String> meanwhile = new TreeMap<>(following().noted().unreadable());
@@ -609,10 +611,6 @@ public final class Follower {
         }
         note(notes);
         new NestedIncludes(term, head).leaveOut();
-        if (mirror == null) {
-            mirror = new Mirror(
-                    term, room, outdated, () -> progressNanos = term.scheduler().nanoTime());
-        }
         if (following().position() == null) {
             mirror.learnSpellings(head);
             term.record(new SourceCompared(term.state().instant()));
@@ -629,7 +627,7 @@ public final class Follower {
                     || IndexedDeletes.canServe(term.state(), Set.of(key))
                     || term.scheduler().since(takenInNanos).compareTo(WAIT_FOR_A_BUILD) > 0;
             if (!due || awaitsIndex()) {
-                return;
+                return head;
             }
         }
         // First, since a later snapshot's deletes may need a read of those files.
@@ -654,6 +652,7 @@ public final class Follower {
         outdated.addThoseOfOtherColumns(head);
         outdated.expire();
         reusedNames.settle(head);
+        return head;
     }
 
     /** In one step, since a retake reads the other files and their vectors. */

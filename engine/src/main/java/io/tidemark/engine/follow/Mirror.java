@@ -281,13 +281,17 @@ final class Mirror {
 
     /** Once for each table, which is new or has reached the current snapshot. No file is indexed again. */
     void learnSpellings(SourceHead head) {
+        learnSpellings(head, head.current());
+    }
+
+    private void learnSpellings(SourceHead head, SourceSnapshot snapshot) {
         Map<SourceFile.Key, Deque<Long>> ids = new HashMap<>();
         live().forEach(entry ->
                 ids.computeIfAbsent(entry.key(), _ -> new ArrayDeque<>(1)).add(entry.id()));
         Map<Long, Long> spellings = new TreeMap<>();
         List<SourceFile> entries = new ArrayList<>();
         if (!ids.isEmpty()) {
-            entriesOf(head.current(), head.layout(true)).reader().accept(entries::addAll);
+            entriesOf(snapshot, head.layout(true)).reader().accept(entries::addAll);
         }
         for (SourceFile file : entries) {
             Provenance provenance = file.provenance();
@@ -301,12 +305,15 @@ final class Mirror {
         term.record(new PathsSpelled(spellings, null));
     }
 
-    /** For a table that has reached this head, whose layout spells paths otherwise than its own. No file is indexed again. */
-    void respell(SourceHead exact) {
+    /** Takes on the exact head's spelling of the files that this snapshot has. No file is indexed again. */
+    void respell(SourceHead inexact, SourceHead exact, SourceSnapshot snapshot) {
+        if (!Objects.requireNonNull(term.state().following()).spelled()) {
+            learnSpellings(inexact, snapshot);
+        }
         TableState state = term.state();
         FilesByLocation held = new FilesByLocation(state.files(), FileQuery.without(FileTrait.REMOVED));
         Map<Long, Long> spellings = new TreeMap<>();
-        entriesOf(exact.current(), layoutOf(exact)).reader().accept(entries -> {
+        entriesOf(snapshot, layoutOf(exact)).reader().accept(entries -> {
             for (SourceFile file : entries) {
                 long earlier = exact.inexactSpellingOf(file);
                 if (file.holdsRows() && file.provenance().spelling() != earlier) {
@@ -467,8 +474,7 @@ final class Mirror {
         differences = differences.subList(0, indexedDeletes.stepsThatFit(differences));
         if (differences.isEmpty()
                 || outgrowsHeap(differences)
-                || LiveFiles.of(term.state()).haveAnyAddedBy(differences)
-                || mayMeanAnotherSpelling(head, differences)) {
+                || LiveFiles.of(term.state()).haveAnyAddedBy(differences)) {
             return 0;
         }
         lookAhead(
@@ -482,19 +488,6 @@ final class Mirror {
             inspect(head, added.stream());
             return follow(head, steps, differences, false, 0, pin) ? differences.size() : 0;
         }
-    }
-
-    /** Only the whole list shows whether a second mention of such a path is about the same entry. */
-    private boolean mayMeanAnotherSpelling(SourceHead head, List<Difference> differences) {
-        List<String> mentions = differences.stream()
-                .flatMap(step -> Stream.concat(step.added().stream(), step.removed().stream()))
-                .map(file -> file.referenced() instanceof String name ? Provenance.locationIn(name) : file.location())
-                .filter(head::confusesSpellingsOf)
-                .toList();
-        LiveFiles live = LiveFiles.of(term.state());
-        live.expect(mentions.stream());
-        return Set.copyOf(mentions).size() < mentions.size()
-                || mentions.stream().flatMap(live::at).findAny().isPresent();
     }
 
     private FindChanges findChanges(SourceHead head, SourceSnapshot from, List<Turn> steps) {

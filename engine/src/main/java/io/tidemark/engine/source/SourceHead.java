@@ -179,12 +179,7 @@ public interface SourceHead {
         return binding.names() != null;
     }
 
-    /** Whether the table takes two spellings of this file's path for one, though the source tells them apart. */
-    default boolean confusesSpellingsOf(String location) {
-        return false;
-    }
-
-    /** The same head with a layout and a memory that confuse none, if this one may and the table's level allows it. */
+    /** The same head with a layout and a memory that tell two spellings of a path apart, if this one does not. */
     default Optional<SourceHead> withExactPaths(int level) {
         return Optional.empty();
     }

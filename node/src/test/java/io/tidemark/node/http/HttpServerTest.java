@@ -352,7 +352,7 @@ class HttpServerTest {
     void aCallOfAnotherVersionIsRefusedBeforeItIsDecoded() throws Exception {
         HttpResponse<String> reply = post("/internal/v1/call", "ab");
         assertError(reply, 503, "unavailable");
-        assertThat(reply.body()).contains("another version");
+        assertThat(reply.body()).contains("before 0.5.0");
     }
 
     @Test
@@ -360,7 +360,7 @@ class HttpServerTest {
         server.serve(List.of(Route.json("POST", "/internal/v1/call", Lane.INTERNAL, _ -> "as 0.1.0 would")));
         try (HttpTransport transport = new HttpTransport(Security.NONE)) {
             assertThatThrownBy(() -> transport.call(url, new byte[1], Duration.ofMinutes(1)))
-                    .hasMessageContaining("another version");
+                    .hasMessageContaining("before 0.5.0");
         }
     }
 
