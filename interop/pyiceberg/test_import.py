@@ -184,6 +184,28 @@ class ImportTest(TableTest):
                 self.assertCountEqual(rows_of(table.scan("note is null")), rows[1:])
                 self.assertCountEqual(table.to_polars().filter(polars.col("id") < 9).collect().to_dicts(), rows)
 
+    def test_integers_that_a_missing_one_made_double_are_read_as_integers(self) -> None:
+        self.create([], id="long", parcels="long")
+        self.put("a.parquet", pa.table({"id": [1], "parcels": [5]}))
+        self.put("b.parquet", pa.table({"id": [2, 3], "parcels": [6.0, None]}))
+        call("POST", self.path + "/commits", {"request_id": "1", "files": list(map(str, self.folder.iterdir()))})
+        rows = [{"id": 1, "parcels": 5}, {"id": 2, "parcels": 6}, {"id": 3, "parcels": None}]
+        for warehouse in "default", "files", "manifests":
+            with self.subTest(warehouse):
+                table = self.load(warehouse=warehouse)
+                self.assertCountEqual(rows_of(table.scan()), rows)
+                self.assertEqual(rows_of(table.scan("parcels = 6")), rows[1:2])
+
+    def test_an_int96_time_is_filtered_by_its_microsecond(self) -> None:
+        times = pa.table({"id": [1, 2], "at": pa.array([1_001, -999], pa.timestamp("ns", "UTC"))})
+        pq.write_table(times, self.put("a.parquet", times), use_deprecated_int96_timestamps=True)
+        self.import_folder()
+        for warehouse in "default", "manifests", "plain":
+            for number, time in (1, "1970-01-01T00:00:00.000001"), (2, "1969-12-31T23:59:59.999999"):
+                with self.subTest(warehouse, time=time):
+                    rows = rows_of(self.load(warehouse=warehouse).scan(f"at = '{time}+00:00'"))
+                    self.assertEqual([row["id"] for row in rows], [number])
+
     def test_a_purge_rewrites_types_that_a_client_cannot_read(self) -> None:
         kinds = [pa.timestamp("us", "Europe/Berlin"), pa.duration("us"), pa.binary(2), pa.uint8(), pa.int32()]
         for number, kind in enumerate(kinds):

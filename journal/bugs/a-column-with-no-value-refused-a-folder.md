@@ -10,7 +10,7 @@ At first the empty columns still widened the type, and a tester turned bytes int
 
 **Cost.** One field in the binding of such a file. An earlier release could not read it, so files in place need feature level 5. Uploads work at any level.
 
-**What is left.** A footer with no statistics shows no such column. Nor does a struct count if only some of its fields are empty. pandas' integers that became `double` for one null are refused, since it may have rounded them.
+**What is left.** A struct does not count if only some of its fields are empty. Files with no statistics, and integers that became `double`, were [mended later](a-missing-value-changed-a-columns-type.md).
 
 **Test.** `UnclearInputTest.aColumnWithNoValueFitsAnyType`.
 
@@ -20,7 +20,7 @@ At first the empty columns still widened the type, and a tester turned bytes int
 
 **Fix.** Plans and manifests give a copy of such a file, as they do for false bounds. The first read writes it.
 
-**Left.** Beyond 256 files or 64 MiB a client would wait too long, and still gets the error. A list or struct with no value does not fit a plain column, since the reader keeps a field's shape.
-`journey/75` stays too. With no statistics only the pages show that a column is empty, and a new table's types are chosen from the footers alone. We did not try to change that.
+**Left.** A list or struct with no value does not fit a plain column, since the reader keeps a field's shape.
+The limit of 256 files or 64 MiB was [lifted later](a-missing-value-changed-a-columns-type.md).
 
 **Test.** `test_a_column_with_no_value_is_read_as_null_whatever_its_type`, with PyIceberg and Polars.

@@ -6,6 +6,8 @@ The tests had not seen it because they compared us with parquet-java, which also
 
 ## Nanoseconds
 
+For INT96 this choice was [later reversed](one-int96-time-stopped-an-index.md), except in keys.
+
 | Option | For | Against |
 | --- | --- | --- |
 | Cut to microseconds, as Spark does | The import still reads only footers | Two keys can become one, and the manual promises that nothing is rounded |

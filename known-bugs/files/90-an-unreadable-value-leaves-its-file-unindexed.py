@@ -2,6 +2,7 @@
 
 --control has no such time.
 """
+# Fixed.
 
 import time
 

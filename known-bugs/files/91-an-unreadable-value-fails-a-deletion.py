@@ -1,4 +1,5 @@
 """A deletion by a condition gives `damaged` if its bound is the microsecond of a time with nanoseconds. --control has no such time."""
+# Fixed.
 
 from rig import CONTROL, attempt, run
 from unreadable import NEAR, table_with_nanoseconds

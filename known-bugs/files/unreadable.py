@@ -1,4 +1,4 @@
-"""A table whose row 7 has an INT96 time with nanoseconds."""
+"""A table whose row 7 has a time with nanoseconds."""
 
 import numpy as np
 import pyarrow as pa
@@ -6,7 +6,7 @@ import pyarrow as pa
 ROWS, NEAR = 400_000, "2023-11-14T22:13:20Z"
 
 
-def table_with_nanoseconds(site, nanoseconds):
+def table_with_nanoseconds(site, nanoseconds, int96=True):
     """The file is too large to be checked as it commits. Row 7 lies that far after NEAR, and the others a day later."""
     node = site.node()
     node.create("t", {"id": "long", "at": "timestamptz", "noise": "double"}, key=["id"])
@@ -14,5 +14,5 @@ def table_with_nanoseconds(site, nanoseconds):
     times = np.full(ROWS, 1_700_086_400 * 10**9)
     times[7] = 1_700_000_000 * 10**9 + nanoseconds
     columns = {"id": np.arange(ROWS), "at": pa.array(times, pa.timestamp("ns", "UTC")), "noise": np.random.default_rng(1).random(ROWS)}
-    node.import_file("t", site.put("a.parquet", columns, use_deprecated_int96_timestamps=True))
+    node.import_file("t", site.put("a.parquet", columns, use_deprecated_int96_timestamps=int96))
     return node

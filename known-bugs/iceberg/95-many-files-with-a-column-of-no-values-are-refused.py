@@ -1,4 +1,5 @@
 """PyIceberg gets an error if over 256 imported files have a column with no value and of another type. --control has 200."""
+# Fixed.
 
 import pyarrow as pa
 from rig import CONTROL, run

@@ -2,6 +2,7 @@
 
 --control writes statistics.
 """
+# Fixed.
 
 import pyarrow as pa
 

@@ -108,6 +108,24 @@ class RareInputTest {
         shell.fails(ExitCode.INVALID, "table create overlong s:struct<n" + longest + ":long>", "10,000 characters");
     }
 
+    @Test
+    void wholeDoublesFitIntegersOnEveryRoute() {
+        Path integers = save("id:long n:long", "{\"id\": 1, \"n\": 5}");
+        Path doubles = save("id:long n:double", "{\"id\": 2, \"n\": 6}\n{\"id\": 3}");
+        Path fraction = save("id:long n:double", "{\"id\": 4, \"n\": 6.5}");
+        for (String command : List.of("import", "write")) {
+            String table = "whole_" + command;
+            shell.ok("table create " + table + " id:long n:long");
+            shell.ok(command + " " + table + " " + integers + " " + doubles);
+            shell.fails(ExitCode.INVALID, command + " " + table + " " + fraction, "6.5");
+            shell.ok("index create " + table + " n --name n");
+            shell.ok("index verify " + table + " n");
+            assertThat(shell.rows("scan " + table)).containsExactlyInAnyOrder("1,5", "2,6", "3,");
+        }
+        shell.ok("import mixed " + integers + " " + doubles + " " + fraction);
+        assertThat(shell.rows("scan mixed")).containsExactlyInAnyOrder("1,5.0", "2,6.0", "3,", "4,6.5");
+    }
+
     private static Path save(String columns, String rows) {
         String table = "scratch" + scratchTables++;
         Path file = site.lake.resolve(table + ".parquet");

@@ -356,7 +356,9 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
     private Found find(TableState table, InputRules rules, String named, String real) {
         Schema schema = table.schema();
         FileOutline file = context.parquet().outlineOf(real);
-        Binding binding = PathValues.of(real).bind(schema, file).sparingBlanks(file, schema.columns());
+        Binding binding = PathValues.of(real)
+                .bind(schema, file)
+                .fittedTo(file, schema.columns(), table.header().level());
 
         PathValues link = PathValues.of(named);
         Map<Integer, String> meant = link.bind(schema, file).constants();

@@ -15,7 +15,6 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -185,7 +184,10 @@ final class FileBounds {
         if (bound == null || (leaf.width() > 0 && bound.length != leaf.width())) {
             return null;
         }
-        Conversion conversion = Objects.requireNonNull(Conversions.widening(leaf, column));
+        Conversion conversion = Conversions.widening(leaf, column);
+        if (conversion == null) {
+            return null;
+        }
         try {
             Object value = conversion.value(bound, 0, bound.length);
             // Readers do not agree on where such text sorts.

@@ -26,7 +26,8 @@ record GreatestIntegers(StoredFile file, Footer footer, FileMetaData metadata, S
             Column field = source.column();
             if (field != null
                     && fields.contains(field.id())
-                    && Conversions.isInteger(source.leaf().meaning().kind())) {
+                    && (Conversions.isInteger(source.leaf().meaning().kind())
+                            || source.leaf().meaning().kind() == Kind.DOUBLE)) {
                 greatest.put(field.id(), of(source.leaf(), enough));
             }
         }
@@ -60,6 +61,7 @@ record GreatestIntegers(StoredFile file, Footer footer, FileMetaData metadata, S
         return switch (kind) {
             case INT32 -> LittleEndian.getInt(bytes, start);
             case UINT32 -> Integer.toUnsignedLong(LittleEndian.getInt(bytes, start));
+            case DOUBLE -> (long) Double.longBitsToDouble(LittleEndian.getLong(bytes, start));
             default -> LittleEndian.getLong(bytes, start);
         };
     }

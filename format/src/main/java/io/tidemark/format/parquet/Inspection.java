@@ -88,8 +88,19 @@ record Inspection(
     }
 
     private ParquetSource bind(Schema schema, Binding binding, ValueCheck check) {
-        return bind(source, fields(), schema, binding, projection -> check.run(projection.sources()))
+        // A column that was proposed as blank and has a value is judged by its type again.
+        Binding proved = binding.keepingBlank(field -> !check.findsValueIn(field));
+        return bind(source, fields(), schema, proved, projection -> check.run(projection.sources(), schema.key()))
                 .orElseThrow();
+    }
+
+    private static boolean isBlankIn(Binding binding, FileField field) {
+        List<String> blank = binding.blank();
+        return blank != null && blank.contains(field.name());
+    }
+
+    boolean hasValueIn(String field) {
+        return check(Reach.DOUBTFUL).findsValueIn(field);
     }
 
     /** With no look at its values or their statistics. */
@@ -100,7 +111,14 @@ record Inspection(
 
     /** Empty if it takes the footer to tell. */
     static Optional<ParquetSource> bind(Survey survey, Schema schema, Binding binding) {
-        return bind(survey.source(), survey.outline().fields(), schema, binding, survey::verdictOn);
+        return survey.outline().filledFields().anyMatch(field -> isBlankIn(binding, field))
+                ? Optional.empty()
+                : bind(
+                        survey.source(),
+                        survey.outline().fields(),
+                        schema,
+                        binding,
+                        projection -> survey.verdictOn(projection, schema.key()));
     }
 
     private static Optional<ParquetSource> bind(

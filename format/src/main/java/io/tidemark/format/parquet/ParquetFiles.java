@@ -146,7 +146,7 @@ public final class ParquetFiles {
                 file -> file.bind(schema, bind.apply(file.fields()), ValueCheck.Reach.DOUBTFUL));
     }
 
-    /** The same for a file that others will read by themselves. Its INT96 times are cut to microseconds, as they do. */
+    /** The same for a file that others will read by themselves. */
     public ParquetSource inspectForOthers(String location, Schema schema, Function<List<FileField>, Binding> bind) {
         return inspectForeign(
                 location,
@@ -443,7 +443,8 @@ public final class ParquetFiles {
             FileMetaData metadata = trailer.decode();
             Footer footer = Footer.of(trailer, metadata);
             ValueCheck check = new ValueCheck(file, footer, metadata, scheduler, ValueCheck.Reach.DOUBTFUL_TO_OTHERS);
-            check.run(new Projection(source.location(), footer, source.binding(), List.of(column)).sources());
+            check.run(
+                    new Projection(source.location(), footer, source.binding(), List.of(column)).sources(), List.of());
             return check.foundFalseBounds();
         });
     }
@@ -497,6 +498,11 @@ public final class ParquetFiles {
             Footer.noteOf(file.metadata(), note).ifPresent(noted);
             return file.outline();
         });
+    }
+
+    /** Whether a field that {@linkplain FileOutline#filled may hold a value} does. It reads the footer again, and perhaps pages. */
+    public boolean hasValueIn(String location, String field) {
+        return inspectForeign(location, 0, HeapAccount.CHECKED_FOOTERS, file -> file.hasValueIn(field));
     }
 
     private StoredFile stored(ParquetSource source) {

@@ -6,6 +6,7 @@ import io.tidemark.format.parquet.value.Conversions;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 record Survey(FileOutline outline, ParquetSource source, ValueCheck.@Nullable Verdict asStored, BitSet neverNull) {
     /** Null if the table asks more of a column than its own type does, so that the statistics are needed again. */
-    ValueCheck.@Nullable Verdict verdictOn(Projection projection) {
-        return projection.sources().stream().allMatch(this::asksNoMore) ? asStored : null;
+    ValueCheck.@Nullable Verdict verdictOn(Projection projection, List<Integer> key) {
+        return projection.sources().stream()
+                        .allMatch(source -> asksNoMore(source) && !ValueCheck.fitsByValues(source, key))
+                ? asStored
+                : null;
     }
 
     boolean isLike(Survey other) {

@@ -30,6 +30,7 @@ public final class TrueBounds {
                 revision,
                 file.names(),
                 file.unchecked(),
-                file.blank());
+                file.blank(),
+                file.otherNumbers());
     }
 }

@@ -17,6 +17,7 @@ import io.tidemark.format.parquet.read.Projection;
 import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.parquet.value.Conversions;
 import io.tidemark.format.parquet.value.LegacyTimes;
+import io.tidemark.format.parquet.value.OtherNumbers;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
@@ -47,7 +48,7 @@ final class ValueCheck {
         NONE,
         /** Those that the statistics leave in doubt. */
         DOUBTFUL,
-        /** The same, but INT96 times may lose their nanoseconds, as they do in Iceberg's readers. */
+        /** The same, but times count as Iceberg's readers take them. */
         DOUBTFUL_TO_OTHERS,
         ALL
     }
@@ -78,6 +79,7 @@ final class ValueCheck {
     private final Set<String> hidingNaN = new TreeSet<>();
     private final Set<String> falselyBounded = new TreeSet<>();
     private @Nullable String quirk;
+    private boolean cutsTimes;
     private boolean deferred;
 
     ValueCheck(StoredFile file, Footer footer, FileMetaData metadata, Scheduler scheduler, Reach reach) {
@@ -95,10 +97,15 @@ final class ValueCheck {
     @Nullable
     Verdict asStored() {
         try {
-            Verdict verdict = run(footer.schema().leaves().stream()
-                    .map(leaf -> new Projection.Source(
-                            leaf, new Column(0, leaf.name(), leaf.meaning().type(), false), false, List.of()))
-                    .toList());
+            Verdict verdict = run(
+                    footer.schema().leaves().stream()
+                            .map(leaf -> new Projection.Source(
+                                    leaf,
+                                    new Column(0, leaf.name(), leaf.meaning().type(), false),
+                                    false,
+                                    List.of()))
+                            .toList(),
+                    List.of());
             return verdict.quirk() == null ? verdict : null;
         } catch (DamagedObjectException unfit) {
             return null;
@@ -131,41 +138,78 @@ final class ValueCheck {
                 && chunk.getStatistics().getNull_count() == 0;
     }
 
-    Verdict run(List<Projection.Source> sources) {
+    /**
+     * Whether only its values let the column fit, so that they are read at any reach. Cutting the times of a key could make
+     * one row replace another.
+     */
+    static boolean fitsByValues(Projection.Source source, List<Integer> key) {
+        Column column = source.column();
+        return column != null
+                && (OtherNumbers.of(source.leaf(), column.type()) != null
+                        || (key.contains(column.id()) && Conversions.cuts(source.leaf(), column.type())));
+    }
+
+    /** Whether the file has a value in that field. Pages are read at any reach, if no bound shows one. */
+    boolean findsValueIn(String field) {
+        for (Leaf leaf : footer.schema().leaves()) {
+            for (int i = 0; i < groups.size() && leaf.path().get(0).equals(field); i++) {
+                if (hasValue(
+                        footer.groups().get(i).chunks().get(leaf.index()),
+                        groups.get(i).getColumns().get(leaf.index()).getMeta_data())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private boolean hasValue(Chunk chunk, ColumnMetaData stored) {
+        if (!FileOutline.mayHoldValue(stored)) {
+            return false;
+        }
+        boolean[] found = {stored.isSetStatistics() && stored.getStatistics().isSetMin_value()};
+        if (!found[0]) {
+            read(chunk, stored, (bytes, start, length) -> found[0] = true);
+        }
+        return found[0];
+    }
+
+    /** @param key the ids of the table's key columns */
+    Verdict run(List<Projection.Source> sources, List<Integer> key) {
         for (Projection.Source source : sources) {
             int leaf = source.leaf().index();
             for (int i = 0; i < groups.size(); i++) {
                 chunk(
                         footer.groups().get(i).chunks().get(leaf),
                         groups.get(i).getColumns().get(leaf).getMeta_data(),
-                        source);
+                        source,
+                        fitsByValues(source, key));
             }
         }
         if (quirk == null && !falselyBounded.isEmpty()) {
             falselyBounded.addAll(hidingNaN);
             quirk = "the statistics of '" + String.join("', '", falselyBounded) + "' leave values out";
         }
-        return new Verdict(
-                quirk != null || hidingNaN.isEmpty()
-                        ? quirk
-                        : "the statistics of '" + String.join("', '", hidingNaN) + "' hide a NaN",
-                deferred);
+        if (quirk == null && !hidingNaN.isEmpty()) {
+            quirk = "the statistics of '" + String.join("', '", hidingNaN) + "' hide a NaN";
+        }
+        return new Verdict(quirk == null && cutsTimes ? Binding.CUT_TIMES : quirk, deferred);
     }
 
-    private void chunk(Chunk chunk, ColumnMetaData stored, Projection.Source source) {
+    private void chunk(Chunk chunk, ColumnMetaData stored, Projection.Source source, boolean byValues) {
         Column column = source.column();
         Statistics statistics = Objects.requireNonNullElseGet(stored.getStatistics(), Statistics::new);
         // A count of nulls does not say at which depth they are, and writers differ in those that they count.
         boolean levelsMatter = !source.nullLevels().isEmpty() && !(source.neverNull() && rulesOutNulls(stored));
-        ChunkValues.Visitor check =
-                column == null ? null : checkBounds(chunk, stored, statistics, column, source.neverNull());
+        ChunkValues.Visitor check = column == null ? null : checkBounds(chunk, stored, statistics, source, byValues);
         if (check == null && !levelsMatter) {
             if (reach == Reach.ALL) {
                 readIfThereIsRoom(chunk, stored);
             }
             return;
         }
-        BitSet levels = visit(chunk, stored, check == null ? (bytes, start, length) -> {} : check);
+        ChunkValues.Visitor visitor = check == null ? (bytes, start, length) -> {} : check;
+        BitSet levels = byValues ? read(chunk, stored, visitor) : visit(chunk, stored, visitor);
         if (source.nullLevels().stream().anyMatch(levels::get)) {
             throw refuse(chunk.leaf(), HAS_NULLS);
         }
@@ -187,24 +231,34 @@ final class ValueCheck {
             deferred = true;
             return new BitSet();
         }
+        return read(chunk, stored, visitor);
+    }
+
+    private BitSet read(Chunk chunk, ColumnMetaData stored, ChunkValues.Visitor visitor) {
         return ChunkTurn.visit(file, chunk, stored.getTotal_uncompressed_size(), scheduler, visitor);
     }
 
     /** Returns the check that each value must pass, or null if the statistics settle it. */
     private ChunkValues.@Nullable Visitor checkBounds(
-            Chunk chunk, ColumnMetaData stored, Statistics statistics, Column column, boolean neverNull) {
+            Chunk chunk, ColumnMetaData stored, Statistics statistics, Projection.Source source, boolean byValues) {
+        Column column = Objects.requireNonNull(source.column());
+        boolean blank = source.leaf().meaning().kind() == Kind.ALWAYS_NULL;
         Type type = column.type();
         Leaf leaf = chunk.leaf();
         Kind kind = leaf.meaning().kind();
-        if (neverNull && (statistics.getNull_count() > 0 || kind == Kind.ALWAYS_NULL)) {
+        if (source.neverNull() && (statistics.getNull_count() > 0 || kind == Kind.ALWAYS_NULL)) {
             throw refuse(leaf, HAS_NULLS);
         }
-        if (!FileOutline.mayHoldValue(stored)) {
+        if (!FileOutline.mayHoldValue(stored) || blank) {
             return null;
         }
         Instant safeFrom = footer.safeFrom().get(leaf.index());
-        boolean boundsMatter =
-                Conversions.narrows(leaf, type) || kind == Kind.MILLIS || kind == Kind.DECIMAL || safeFrom != null;
+        Conversion otherNumbers = OtherNumbers.of(leaf, type);
+        boolean boundsMatter = otherNumbers != null
+                || Conversions.narrows(leaf, type)
+                || kind == Kind.MILLIS
+                || kind == Kind.DECIMAL
+                || safeFrom != null;
         boolean bounded = isWhole(statistics.getMin_value(), leaf) && isWhole(statistics.getMax_value(), leaf);
         boolean mustRead =
                 (boundsMatter && !bounded) || anyValueCanFail(kind, type) || LegacyCalendar.AFTER_NAT.equals(safeFrom);
@@ -219,12 +273,9 @@ final class ValueCheck {
         if (!mustRead && !boundsMatter) {
             return null;
         }
+        Conversion plain = otherNumbers != null ? otherNumbers : Objects.requireNonNull(Conversions.of(leaf, type));
         Conversion conversion = Conversions.guarded(
-                Objects.requireNonNull(Conversions.of(leaf, type)),
-                leaf,
-                type,
-                safeFrom,
-                reach != Reach.DOUBTFUL_TO_OTHERS);
+                byValues ? Conversions.uncut(plain, leaf, type) : plain, safeFrom, reach != Reach.DOUBTFUL_TO_OTHERS);
         ChunkValues.Visitor check = (bytes, start, length) -> {
             if (kind == Kind.INT96 && isOrdinaryInt96(bytes, start)) {
                 return;
@@ -232,6 +283,7 @@ final class ValueCheck {
             Object value = convert(leaf, type, conversion, bytes, start, length);
             if (kind == Kind.INT96) {
                 noteOverflow(leaf, LegacyTimes.instantOf(value));
+                cutsTimes |= Conversions.cuts(leaf, type) && LittleEndian.getLong(bytes, start) % 1000 != 0;
             }
         };
         // Writers order INT96 bounds by their bytes, and may cut those of text in a character.
@@ -291,7 +343,7 @@ final class ValueCheck {
         return switch (kind) {
             case INT96, TIME_NANOS -> true;
             case NANOS -> type != Type.Primitive.LONG;
-
+            case DOUBLE -> type != Type.Primitive.DOUBLE;
             default -> false;
         };
     }

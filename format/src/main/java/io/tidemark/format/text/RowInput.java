@@ -3,6 +3,7 @@ package io.tidemark.format.text;
 import io.tidemark.core.Allowance;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.HeapRoom;
 import io.tidemark.core.Lookahead;
 import io.tidemark.core.ReadCache;
@@ -108,10 +109,13 @@ public final class RowInput {
             Function<FileOutline, Binding> bind,
             Allowance memory) {
         ParquetFiles files = new ParquetFiles(store, scheduler, new ReadCache(scheduler, FOOTER_CACHE_BYTES));
-        Schema schema = new Schema(columns, List.of());
+        // Any required column may be in the key, whose times must not be cut.
+        Schema schema = new Schema(
+                columns,
+                columns.stream().filter(Column::required).map(Column::id).toList());
         Omissions omissions = Objects.requireNonNullElseGet(rules.omissions(), Omissions::new);
         FileOutline outline = blamingInput(() -> files.outlineOf(location, Omissions.NOTE, omissions::addNote));
-        Binding binding = bind.apply(outline).sparingBlanks(outline, columns);
+        Binding binding = bind.apply(outline).fittedTo(outline, columns, FeatureLevel.NEWEST);
         binding.constants().forEach((id, text) -> rules.checkSpelling(schema.column(id), text));
         ParquetSource file = blamingInput(() -> files.inspectValues(location, schema, fields -> binding));
         // Some faults show only in whole rows.

@@ -67,7 +67,7 @@ class ForeignTimesTest {
     }
 
     @Test
-    void nanosecondsBetweenWholeMicrosecondsAreRefused() throws IOException {
+    void nanosecondsAreRefusedButThoseOfInt96AreCut() throws IOException {
         write("int64 v (TIMESTAMP(NANOS,true))", 1_000L, 1_001L, 2_000L);
         assertRefused("timestamptz", "finer than a microsecond");
 
@@ -75,7 +75,11 @@ class ForeignTimesTest {
         assertRefused("long", "finer than a microsecond");
 
         write("int96 v", int96("1970-01-01", 1_000), int96("1970-01-01", 1_001), int96("1970-01-02", 0));
-        assertRefused("timestamptz", "with this column as long");
+        assertReads(
+                "timestamptz",
+                Instant.EPOCH.plusNanos(1_000),
+                Instant.EPOCH.plusNanos(1_000),
+                Instant.parse("1970-01-02T00:00:00Z"));
         assertReads("long", 1_000L, 1_001L, LocalTime.MAX.toNanoOfDay() + 1);
     }
 

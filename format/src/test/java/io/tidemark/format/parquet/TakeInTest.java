@@ -126,9 +126,39 @@ class TakeInTest {
     }
 
     @Test
-    void nanosecondsFailOnlyTheReadsOfTheirColumn() throws IOException {
+    void nanosecondsOfInt96AreCutInRowsAndKeys() throws IOException {
+        writeLarge(ORDINARY);
+        List<Column> time = SCHEMA.columns().subList(2, 3);
+        var keys = Fixture.keys(fixture.files.open(takingIn().inspect(NAME, SCHEMA)), time);
+        writeLarge(time(2027, 999));
+        ParquetReader reader = fixture.files.open(takingIn().inspect(NAME, SCHEMA));
+
+        assertThat(Fixture.keys(reader, time)).usingRecursiveComparison().isEqualTo(keys);
+        assertThat(reader.fetch(time, new int[] {5}).get(0)).containsExactly(Instant.parse("2027-01-31T00:00:00Z"));
+    }
+
+    @Test
+    void aReadForAnEngineThatRoundsFailsOnNanoseconds() throws IOException {
+        writeLarge(time(2027, 999));
+        ParquetSource file = takingIn().inspect(NAME, SCHEMA);
+        ParquetReader reader =
+                fixture.files.open(file.withBinding(file.binding().checkingTimes()));
+
+        assertThatThrownBy(() -> reader.fetch(SCHEMA.columns(), new int[] {5}))
+                .hasMessageContaining("finer than a microsecond");
+    }
+
+    @Test
+    void nanosecondsInAKeyAreRefusedInAFileOfAnySize() throws IOException {
+        Schema keyed = new Schema(
+                Fixture.schema("id long", "text string", "at timestamptz required")
+                        .columns(),
+                List.of(3));
+        writeLarge(ORDINARY);
+        assertThat(takingIn().inspect(NAME, keyed).rows()).isEqualTo(ROWS_OF_A_LARGE_FILE);
+
         writeLarge(time(2027, 1));
-        assertFailsOnlyItsColumn("finer than a microsecond");
+        assertRefusedAfterASurvey(keyed, "finer than a microsecond");
     }
 
     @Test
@@ -136,9 +166,9 @@ class TakeInTest {
         AtomicLong ids = new AtomicLong();
         write(
                 ROWS_OF_A_LARGE_FILE,
-                row -> row.append("at", ids.get() == 7 ? time(2027, 1) : ORDINARY)
+                row -> row.append("at", ids.get() == 7 ? time(1500, 0) : ORDINARY)
                         .append("id", ids.getAndIncrement()),
-                Map.of());
+                Map.of("org.apache.spark.version", "2.4.8"));
         ParquetReader reader = fixture.files.open(takingIn().inspect(NAME, SCHEMA));
         Column id = SCHEMA.columns().get(0);
         Column at = SCHEMA.columns().get(2);

@@ -20,7 +20,6 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.apache.parquet.example.data.Group;
-import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.api.Binary;
 import org.junit.jupiter.api.Test;
@@ -130,7 +129,7 @@ class UnreadableValuesTest {
 
     @Test
     void aSearchCanTellWhereATimeWithNanosecondsWouldLie() throws IOException {
-        write("required int96 v;", 3, (row, i) -> row.add("v", new NanoTime(2_440_588, 1000L * i + i % 2)));
+        write("required int64 v (TIMESTAMP(NANOS,true));", 3, (row, i) -> row.add("v", 1000L * i + i % 2));
         Schema schema = Fixture.schema("v timestamptz");
         ParquetSource taken = fixture.files.inspect(NAME, Fixture.schema("v long"));
         ParquetReader file =

@@ -52,6 +52,11 @@ public enum Dialect {
         return isPython() || this == UNKNOWN;
     }
 
+    /** Arrow keeps the nanoseconds of INT96 times until it has filtered by them. */
+    boolean mayReadWithArrow() {
+        return mayBePython() || this == PLAIN_PYICEBERG;
+    }
+
     /** It said so, or its release may be one that knows no plans. */
     boolean mayScanByManifestsInPython() {
         return this == PLAIN_PYICEBERG || this == PYICEBERG;

@@ -120,7 +120,8 @@ record OwnScans(Planning planning, CatalogTable table) implements ScanSource {
         List<DataFile> inspected = ofSnapshot.asInspectedToday(files).toList();
         Set<Long> copied = Stream.of(
                         misleading,
-                        Substitutes.withMistypedNulls(files.stream()),
+                        Substitutes.mistyped(files.stream()).toList(),
+                        new Substitutes(planning.context(), state()).withCutTimes(files, planning.dialect()),
                         toCopy(inspected.stream(), request),
                         perhapsTakenByPosition(inspected, request))
                 .flatMap(List::stream)
@@ -196,6 +197,15 @@ record OwnScans(Planning planning, CatalogTable table) implements ScanSource {
         @Override
         public int size() {
             return files.size();
+        }
+
+        @Override
+        public int leastPages() {
+            return (int) Math.min(
+                    size(),
+                    Substitutes.repliesFor(files.stream()
+                            .filter(file -> copied.contains(file.id()))
+                            .toList()));
         }
 
         @Override

@@ -70,7 +70,8 @@ public final class ScanPlanner {
                 FILTER_BYTES_PER_PAGE
                         / new PlanRequest(request).filter().toString().length());
         int most = Math.min(copies, table.pageFiles());
-        if (plan.size() <= most) {
+        int leastPages = plan.leastPages();
+        if (plan.size() <= most && leastPages <= 1) {
             ObjectNode page = render(table, plan.page(), table.namesIn(request));
             new OldHandles(planning, table).addStops(page, doubts);
             return page;
@@ -78,7 +79,7 @@ public final class ScanPlanner {
         ObjectNode reply = Json.object();
         reply.putArray("file-scan-tasks");
         // One to spare, since parts may be uneven.
-        int parts = Math.min(copies, plan.size() / most + 2);
+        int parts = Math.min(copies, Math.max(leastPages, plan.size() / most + 2));
         for (int part = 0; part < parts; part++) {
             reply.withArray("plan-tasks")
                     .add(plan.token(part, parts)

@@ -24,6 +24,11 @@ interface ScanSource {
         /** How many tasks it has, or 0 if it cannot be split. */
         int size();
 
+        /** More than 1 if making its tasks takes too long for one reply. Never more than its size. */
+        default int leastPages() {
+            return 0;
+        }
+
         /** For one of that many parts, which are about as large and together have each task once. */
         ObjectNode token(int part, int parts);
 

@@ -187,8 +187,10 @@ final class SnapshotFiles {
 
     private Map<ParquetSource, String> misread(Stream<DataFile> files) {
         Map<ParquetSource, String> quirks = quirksOf(
-                files.filter(file -> !(isCopied(file) && file.source().binding().misleadsByNulls())));
+                files.filter(file -> !(isCopied(file) && file.source().binding().isMistyped())));
         quirks.entrySet().removeIf(file -> HiddenNaN.misleadsOnlyFilters(file.getKey(), file.getValue()));
+        // The readers that this misleads have copies.
+        quirks.values().removeIf(Binding.CUT_TIMES::equals);
         return quirks;
     }
 
@@ -299,7 +301,7 @@ final class SnapshotFiles {
     private List<Manifest.Stored> writeManifests(List<DataFile> block, Map<Long, RoaringBitmap> dead) {
         List<Manifest.Entry> added = new ArrayList<>();
         List<Manifest.Entry> existing = new ArrayList<>();
-        PythonGuards guards = dialect.mayBePython() || dialect == Dialect.PLAIN_PYICEBERG
+        PythonGuards guards = dialect.mayReadWithArrow()
                 ? new PythonGuards(context, dialect, table.iceberg(), folder, quirksOf(block.stream()))
                 : null;
         List<Described> described = describe(block, dead);

@@ -3,6 +3,8 @@ package io.tidemark.iceberg.read;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.engine.plan.OddValues;
+import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.MisreadFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Values;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
 
 /**
  * Chooses the files in whose place a client gets {@link FileCopies}, which every reader reads rightly. The client waits for
- * them, so they are few. Beyond that it is refused what it is known to misread.
+ * them, so they are few, unless they are {@link #mistyped} or {@link #withCutTimes}. Beyond that it is refused what it is known to misread.
  */
 record Substitutes(Storage context, TableState state) {
     /** A client waits for no more footers than these. */
@@ -51,11 +53,17 @@ record Substitutes(Storage context, TableState state) {
         List<DataFile> falselyBounded = audience.equals(Audience.EXPORT) ? List.of() : withFalseBounds();
         Set<DataFile> copied = new LinkedHashSet<>(ifAffordable(falselyBounded.stream()));
         misreadByJava.forEach(group -> copied.addAll(ifAffordable(group.stream())));
-        if (dialect.mayBePython() || dialect == Dialect.PLAIN_PYICEBERG) {
+        if (dialect.mayReadWithArrow()) {
             copied.addAll(withValuesInPaths(dialect));
         }
         if (dialect != Dialect.PLAIN) {
-            copied.addAll(withMistypedNulls(state.files().with(FileTrait.WITH_QUIRK)));
+            Stream<DataFile> mistyped = mistyped(state.files().with(FileTrait.WITH_QUIRK));
+            // Any other client gets its copies with a plan, and must not wait for them if it only writes.
+            boolean scansByManifests = audience.manifests() == Audience.Manifests.ALWAYS || audience.plansItself();
+            copied.addAll(scansByManifests ? mistyped.toList() : ifAffordable(mistyped));
+            if (scansByManifests && dialect.mayReadWithArrow()) {
+                copied.addAll(withCutTimes(state.files().all().toList(), dialect));
+            }
         }
 
         List<Misleading> misleading = new ArrayList<>();
@@ -107,9 +115,26 @@ record Substitutes(Storage context, TableState state) {
         return first.size() <= MOST_FILES && bytesOf(first) <= MOST_BYTES ? first : List.of();
     }
 
-    /** Data frames give a column with no value any type, so one such day must not close a table to its readers. */
-    static List<DataFile> withMistypedNulls(Stream<DataFile> files) {
-        return ifAffordable(files.filter(file -> file.source().binding().misleadsByNulls()));
+    /** Data frames type a column by its missing values, and no number of such files may close a table to its readers. */
+    static Stream<DataFile> mistyped(Stream<DataFile> files) {
+        return files.filter(file -> file.source().binding().isMistyped());
+    }
+
+    /** Those whose times the client would filter by their nanoseconds, which the table has cut. */
+    List<DataFile> withCutTimes(List<DataFile> files, Dialect dialect) {
+        if (!dialect.mayReadWithArrow()) {
+            return List.of();
+        }
+        Map<ParquetSource, String> quirks = new MisreadFiles(context.parquet(), context.scheduler(), context.cache())
+                .among(files.stream().map(DataFile::source), state.schema());
+        return files.stream()
+                .filter(file -> Binding.CUT_TIMES.equals(quirks.get(file.source())))
+                .toList();
+    }
+
+    /** In how many replies so many copies are to be handed out, so that the client does not wait too long for one. */
+    static long repliesFor(List<DataFile> copies) {
+        return Math.max(Math.ceilDiv(copies.size(), MOST_FILES), Math.ceilDiv(bytesOf(copies), MOST_BYTES));
     }
 
     static long bytesOf(List<DataFile> files) {

@@ -20,6 +20,9 @@ final class CommonColumns {
     private static final List<List<Type>> WIDENINGS = List.of(
             List.of(Type.Primitive.INT, Type.Primitive.LONG),
             List.of(Type.Primitive.FLOAT, Type.Primitive.DOUBLE),
+            // As pandas joins the frames whose integers it has made double for a missing one.
+            List.of(Type.Primitive.INT, Type.Primitive.DOUBLE),
+            List.of(Type.Primitive.LONG, Type.Primitive.DOUBLE),
             List.of(Type.Primitive.BINARY, Type.Primitive.UUID));
     private static final Map<Type, Type> AS_DECIMALS =
             Map.of(Type.Primitive.INT, new Type.Decimal(10, 0), Type.Primitive.LONG, new Type.Decimal(19, 0));

@@ -47,7 +47,7 @@ record ExportedFiles(
         }
         ParquetSource found = committed(
                 file, parquet.inspectForOthers(IcebergPaths.toUri(file.location()), view.schema(), binderOf(file)));
-        if (found.binding().quirk() instanceof String quirk) {
+        if (found.binding().quirk() instanceof String quirk && !quirk.equals(Binding.CUT_TIMES)) {
             throw notInPlace(file, quirk);
         }
         if (found.binding().displaced()) {

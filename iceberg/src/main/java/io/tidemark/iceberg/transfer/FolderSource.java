@@ -40,14 +40,17 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Reads a folder of Parquet files. Folders named {@code column=value}, as Hive and Spark write them, give columns. */
 final class FolderSource {
+    private static final int PARALLEL_READS = 32;
 
     private record Found(String location, FileOutline outline, PathValues path) {}
 
     private final NodeContext context;
     private final ImportPolicy policy;
+    private final int level;
 
-    FolderSource(NodeContext context, ImportPolicy policy) {
-
+    /** @param level the feature level that the table will have */
+    FolderSource(NodeContext context, ImportPolicy policy, int level) {
+        this.level = level;
         this.context = context;
         this.policy = policy;
     }
@@ -131,10 +134,10 @@ final class FolderSource {
                                 + " Import that folder if it has the value, and otherwise rename it.");
             }
         }
-        return binding.sparingBlanks(file.outline, schema.columns());
+        return binding.fittedTo(file.outline, schema.columns(), level);
     }
 
-    private static List<Column> storedColumns(List<Found> files) {
+    private List<Column> storedColumns(List<Found> files) {
         // Equal outlines are one object, and a wide table would list its fields again for each file.
         Set<FileOutline> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         Set<FileField> fields = new LinkedHashSet<>();
@@ -145,7 +148,34 @@ final class FolderSource {
                 file.outline.filledFields().forEach(filled::add);
             }
         }
+        // With no statistics an empty column looks filled. Pages are asked only where the files' types disagree.
+        for (Column column : CommonColumns.of(List.copyOf(fields), filled)) {
+            List<FileField> versions = filled.stream()
+                    .filter(field -> field.name().equalsIgnoreCase(column.name()))
+                    .toList();
+            if (versions.size() > 1 && !versions.stream().allMatch(field -> Binding.fits(field, column))) {
+                versions.stream().filter(field -> !anyHasValueIn(field, files)).forEach(filled::remove);
+            }
+        }
         return CommonColumns.of(List.copyOf(fields), filled);
+    }
+
+    private boolean anyHasValueIn(FileField field, List<Found> files) {
+        List<Found> suspects = files.stream()
+                .filter(file -> file.outline.filledFields().anyMatch(field::equals))
+                .toList();
+        // The first file nearly always has one.
+        for (int from = 0, to = 1; from < suspects.size(); from = to, to += PARALLEL_READS) {
+            List<Boolean> found = context.scheduler()
+                    .map(
+                            suspects.subList(from, Math.min(to, suspects.size())),
+                            PARALLEL_READS,
+                            file -> context.parquet().hasValueIn(file.location, field.name()));
+            if (found.contains(true)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Every column that any file has, and then those that are only in paths. */

@@ -123,7 +123,8 @@ public final class Importer {
                         id,
                         read(
                                 request,
-                                () -> new FolderSource(context, policy).read(footers, server.board(), id, listed))));
+                                () -> new FolderSource(context, policy, server.levelOfNewTables())
+                                        .read(footers, server.board(), id, listed))));
     }
 
     private TableState create(ImportRequest request, FreeName vacancy, String id, ForeignTable foreign) {

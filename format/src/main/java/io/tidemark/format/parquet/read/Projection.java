@@ -10,6 +10,7 @@ import io.tidemark.format.parquet.footer.Leaf;
 import io.tidemark.format.parquet.footer.Meaning;
 import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.parquet.value.Conversions;
+import io.tidemark.format.parquet.value.OtherNumbers;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.schema.Type;
@@ -264,6 +265,9 @@ public final class Projection {
             Conversion conversion = column.heldDates() || (binding.names() != null && binding.revision() > 0)
                     ? Conversions.widening(leaf, column)
                     : Conversions.of(binding.revision() == 0 ? leaf.withoutTimeUnit() : leaf, type);
+            if (conversion == null && binding.otherNumbers()) {
+                conversion = OtherNumbers.of(leaf, type);
+            }
             if (conversion == null) {
                 throw wrongType(column, field, name);
             }
@@ -291,12 +295,12 @@ public final class Projection {
                 column, field, children, first, sources.size(), binding.unchecked() && binding.matchesByName());
     }
 
-    private Conversion inOurCalendar(Conversion plain, Leaf leaf, Type type) {
+    private Conversion inOurCalendar(Conversion stored, Leaf leaf, Type type) {
+        Conversion plain = binding.refusesNanoseconds() ? Conversions.uncut(stored, leaf, type) : stored;
         return Optional.ofNullable(zoneOfSpark)
                 .filter(zone -> shifts(leaf))
                 .flatMap(zone -> Conversions.shiftedBack(plain, leaf, type, zone))
-                .orElseGet(
-                        () -> Conversions.guarded(plain, leaf, type, safeFrom.get(leaf.index()), binding.unchecked()));
+                .orElseGet(() -> Conversions.guarded(plain, safeFrom.get(leaf.index()), binding.unchecked()));
     }
 
     private static Shape shape(Type type) {

@@ -75,21 +75,26 @@ public final class Conversions {
         return type == Type.Primitive.TIMESTAMP && !constant.contains(":") ? constant + "T00:00" : constant;
     }
 
+    /** Fails on an INT96 time with nanoseconds, which is otherwise cut to its microsecond as Spark and Iceberg cut it. */
+    public static Conversion uncut(Conversion plain, Leaf leaf, Type type) {
+        return cuts(leaf, type) ? new ExactTimes(plain) : plain;
+    }
+
+    public static boolean cuts(Leaf leaf, Type type) {
+        return leaf.meaning().kind() == Kind.INT96 && type != Type.Primitive.LONG;
+    }
+
     /**
      * Also fails on the times that a conversion would silently change.
      *
      * @param safeFrom set if the column is in the legacy calendar
-     * @param exact false to cut INT96 times to microseconds and to key legacy days as stored, as Iceberg's readers do
+     * @param exact false to key legacy days as stored, as Iceberg's readers do
      */
-    public static Conversion guarded(
-            Conversion plain, Leaf leaf, Type type, @Nullable Instant safeFrom, boolean exact) {
-        Conversion whole = exact && leaf.meaning().kind() == Kind.INT96 && type != Type.Primitive.LONG
-                ? new ExactTimes(plain)
-                : plain;
+    public static Conversion guarded(Conversion plain, @Nullable Instant safeFrom, boolean exact) {
         if (LegacyCalendar.AFTER_NAT.equals(safeFrom)) {
-            return exact ? new MissingTimes(whole) : whole;
+            return exact ? new MissingTimes(plain) : plain;
         }
-        return safeFrom == null ? whole : new LegacyTimes(whole, safeFrom, exact);
+        return safeFrom == null ? plain : new LegacyTimes(plain, safeFrom, exact);
     }
 
     /**

@@ -92,7 +92,7 @@ record IntegralConversion(Kind kind, Type.Primitive type) implements Conversion 
             return Duration.ofDays(days).plusNanos(nanos).toNanos();
         }
         // Spark lets this sum overflow when it writes the latest times, so overflowing again restores them.
-        // Only a followed table's files get here with finer times, and its source's readers cut them too.
+        // Finer times are cut, as Spark and Iceberg's readers cut them.
         return days * MICROS_PER_DAY + nanos / THOUSAND;
     }
 
