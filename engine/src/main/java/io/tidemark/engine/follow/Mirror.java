@@ -45,6 +45,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -102,6 +103,9 @@ final class Mirror {
     /** The ids of files that a comparison binds again, whatever the rules were. */
     private Set<Long> doubtedBindings = Set.of();
 
+    /** Whether the table has taken two spellings of a path for one, until it has been compared with a snapshot. */
+    private boolean confusedPaths;
+
     private String layoutOfFooters = "";
 
     /** The likely next round's changes, which are found during the one before. */
@@ -130,10 +134,12 @@ final class Mirror {
     void reach(SourceHead head) {
         SourceSnapshot position = Objects.requireNonNull(position());
         // What changed says nothing of files that have moved, or that are now read by other rules.
-        boolean stale = position.id() != SourceSnapshot.NO_ID && !(head.stillHas(position) && head.bindsAsAt(position));
+        boolean stale = position.id() != SourceSnapshot.NO_ID
+                && (confusedPaths || !(head.stillHas(position) && head.bindsAsAt(position)));
         List<Turn> pending = stale ? pendingFromPosition(head) : pendingAfter(head);
         if (stale || (outrun && !pending.isEmpty())) {
             resume(head, pending, Set.of());
+            confusedPaths = false;
         }
         int mostSteps = MOST_STEPS;
         while (!pending.isEmpty()) {
@@ -313,7 +319,9 @@ final class Mirror {
         TableState state = term.state();
         FilesByLocation held = new FilesByLocation(state.files(), FileQuery.without(FileTrait.REMOVED));
         Map<Long, Long> spellings = new TreeMap<>();
+        AtomicLong files = new AtomicLong();
         entriesOf(snapshot, layoutOf(exact)).reader().accept(entries -> {
+            files.addAndGet(dataFilesIn(entries));
             for (SourceFile file : entries) {
                 long earlier = exact.inexactSpellingOf(file);
                 if (file.holdsRows() && file.provenance().spelling() != earlier) {
@@ -327,6 +335,7 @@ final class Mirror {
             }
             state.requireListable(spellings.size());
         });
+        confusedPaths = files.get() != state.files().live().files();
         term.record(new PathsSpelled(spellings, exact.memory()));
     }
 
