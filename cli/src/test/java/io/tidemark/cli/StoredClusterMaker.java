@@ -108,6 +108,7 @@ final class StoredClusterMaker {
         shell.ok("clean runs --purge");
         followDelta(" --zone Europe/London");
         followAColumnWithADefault();
+        importDoublesAsLongs();
         cluster.stopNode();
     }
 
@@ -137,6 +138,17 @@ final class StoredClusterMaker {
         }
         shell.ok("follow iceberg lake.db.parcels --retain 36500d");
         shell.ok("index create iceberg rank");
+    }
+
+    private void importDoublesAsLongs() {
+        Schema doubles = new Schema(optional(1, "n", Types.DoubleType.get()));
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ParquetWriter writer = new ParquetWriter(IcebergSchemas.columnsOf(doubles), bytes);
+        writer.write(new Object[] {7.0});
+        writer.finish("s3://lake/doubles.parquet");
+        lake.put("doubles.parquet", bytes.toByteArray());
+        shell.ok("table create numbers n:long --retain 36500d");
+        shell.ok("import numbers s3://lake/doubles.parquet");
     }
 
     private static InMemoryCatalog sourceCatalog() {

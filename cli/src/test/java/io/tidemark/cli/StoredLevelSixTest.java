@@ -61,6 +61,11 @@ class StoredLevelSixTest {
     }
 
     @Test
+    void aFileOfDoublesStillGivesLongs() {
+        assertThat(shell.rows("scan numbers")).containsExactly("7");
+    }
+
+    @Test
     void aDeltaTableKeepsItsZone() {
         assertThat(HeaderNote.PARTITION_ZONE.in(delta.header())).contains("Europe/London");
         assertThat(shell.rows("scan delta")).containsExactlyInAnyOrder("1,00501", "2,SW1A 1AA");
