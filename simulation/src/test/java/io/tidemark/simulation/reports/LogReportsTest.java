@@ -13,6 +13,7 @@ import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.world.Fate;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.simulation.world.RarePath;
+import io.tidemark.timeline.log.SlotCopies;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -81,7 +82,10 @@ class LogReportsTest {
             story.client.through(successor);
             IntStream.rangeClosed(7, 9).forEach(id -> story.write(row(id, "a")));
             long cleaned = story.client.execute(new Clean(null, false));
-            assertThat(story.cluster.stores(slot)).isFalse();
+            // The stub that keeps the name from a late put does not stay for ever.
+            assertThat(SlotCopies.isClaim(story.client.store().get(slot).length))
+                    .isTrue();
+            story.client.store().delete(List.of(slot));
             copy.release();
             put.release();
             old.process().resume();
