@@ -13,6 +13,8 @@ def table_with_nanoseconds(site, nanoseconds, int96=True):
     node.index("t", "at", "at")
     times = np.full(ROWS, 1_700_086_400 * 10**9)
     times[7] = 1_700_000_000 * 10**9 + nanoseconds
+    if not int96:
+        times[0] = 0  # The bounds of such a column are checked, so row 7 must not be the least.
     columns = {"id": np.arange(ROWS), "at": pa.array(times, pa.timestamp("ns", "UTC")), "noise": np.random.default_rng(1).random(ROWS)}
     node.import_file("t", site.put("a.parquet", columns, use_deprecated_int96_timestamps=int96))
     return node
