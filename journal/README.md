@@ -1,6 +1,6 @@
 # The journal
 
-`decisions/` has one entry for each design decision, with the options that lost and their numbers. `bugs/` has the bugs, how they were found and what was wrong. `runs/` has the output of benchmarks, such as [what the fixes for lost data cost](runs/what-the-fixes-for-lost-data-cost.md), [those for crashes](runs/what-the-fixes-for-crashes-cost.md), [what drafts of slots cost](runs/what-drafts-of-slots-cost.md), [what the whole round cost](runs/what-the-round-of-fixes-cost.md) and [commit p99 in six set-ups](runs/commit-p99-in-six-set-ups.md).
+`decisions/` has one entry for each design decision, with the options that lost and their numbers. `bugs/` has the bugs, how they were found and what was wrong. `models/` has [models of protocols](decisions/the-next-log.md). `runs/` has the output of benchmarks, such as [what the fixes for lost data cost](runs/what-the-fixes-for-lost-data-cost.md), [those for crashes](runs/what-the-fixes-for-crashes-cost.md), [what drafts of slots cost](runs/what-drafts-of-slots-cost.md), [what the whole round cost](runs/what-the-round-of-fixes-cost.md) and [commit p99 in six set-ups](runs/commit-p99-in-six-set-ups.md).
 An entry tells of its own time, and [the manual](../README.md#documentation) of today. The subjects below are model-labelled.
 
 - [Building an index](#building-an-index)
@@ -60,9 +60,11 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Builds stopped yielding under heavier ingest](bugs/builds-stopped-yielding-under-heavier-ingest.md)
 - [The duplicate keys of a huge table were never counted](bugs/duplicates-of-a-huge-table-were-never-counted.md)
 - [An object that was throttled for good was waited for without end](bugs/endless-throttling-was-waited-for.md)
+- [Killed workers failed a build for good](bugs/killed-workers-failed-a-build.md)
 - [One crashing worker failed a build, and one ban failed others](bugs/one-crashing-worker-failed-a-build.md)
 - [One lost piece restarted a whole backfill](bugs/one-lost-piece-restarted-a-backfill.md)
 - [Redone pieces escaped the rate limit](bugs/redone-pieces-escaped-the-rate-limit.md)
+- [Small merges starved a build's final check](bugs/small-merges-starved-the-final-check.md)
 - [`verify` called a sound index wrong after a large delete](bugs/verify-called-a-sound-index-wrong.md)
 - [`verify` of a large table missed duplicates among upserted rows](bugs/verify-missed-duplicates-among-upserts.md)
 - [`verify` called an index exact from its cache](bugs/verify-trusted-its-cache.md)
@@ -72,13 +74,16 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 **Decisions**
 
 - [A commit in two round trips](decisions/a-commit-in-two-round-trips.md)
+- [A default read rests on no clock](decisions/a-default-read-rests-on-no-clock.md)
 - [Challenging drops and creations](decisions/challenging-drops-and-creations.md)
 - [Checkpoints and listings that grow with the table](decisions/checkpoints-and-listings.md)
 - [What grows in 140,000 commits](decisions/growth-with-commits.md)
 - [Late copies of requests](decisions/late-copies-of-requests.md)
 - [Late requests that name no table](decisions/late-requests-that-name-no-table.md)
 - [The day's receipts leave the heap](decisions/the-days-receipts.md)
+- [The next log](decisions/the-next-log.md)
 - [The timeline lives on the object store](decisions/timeline-on-the-object-store.md)
+- [What can destroy or undo says what its sender saw](decisions/what-can-destroy-says-what-it-saw.md)
 
 **Bugs**
 
@@ -89,6 +94,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A deposed sequencer filled a lost fence](bugs/a-deposed-sequencer-filled-a-lost-fence.md)
 - [A deposed sequencer's slot was believed after a boundary was lost](bugs/a-deposed-sequencers-slot-was-believed.md)
 - [A drop forgot its last requests, and a fast clock forgot them all](bugs/a-drop-forgot-its-last-requests.md)
+- [A drop hid a lost catalog entry](bugs/a-drop-hid-a-lost-catalog-entry.md)
 - [A drop saves no request ids if all of a table's receipts are archived](bugs/a-drop-saves-no-requests-if-all-receipts-are-archived.md)
 - [A dropped table acknowledged its successor's commit](bugs/a-dropped-table-acknowledged-its-successors-commit.md)
 - [A first try was taken for a late copy](bugs/a-first-try-was-taken-for-a-late-copy.md)
@@ -97,17 +103,16 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A jumping clock forgot a dropped table's requests](bugs/a-jumping-clock-forgot-a-dropped-tables-requests.md)
 - [A kill left an upload on the disk](bugs/a-kill-left-an-upload-on-the-disk.md)
 - [A late copy of a request with no header put a setting back](bugs/a-late-bare-request-put-a-setting-back.md)
-- [A trim of the log refused the repeat of a setting](bugs/a-trim-refused-the-repeat-of-a-setting.md)
 - [A late copy of a request with no header undid a drop or a rejection](bugs/a-late-bare-request-undid-a-drop.md)
 - [A late `clean` expired later instants](bugs/a-late-clean-expired-later-instants.md)
 - [A late commit passed the old table's guard](bugs/a-late-commit-passed-the-old-tables-guard.md)
 - [A late creation outlasted 16 tables of its name](bugs/a-late-creation-outlasted-16-tables.md)
+- [A late deletion got a garbled error](bugs/a-late-deletion-got-a-garbled-error.md)
 - [A late drop ignored what its sender saw](bugs/a-late-drop-ignored-what-its-sender-saw.md)
+- [A late put brought an erased value back](bugs/a-late-put-brought-an-erased-value-back.md)
 - [A listing beside a trim found no checkpoint](bugs/a-listing-beside-a-trim-found-no-checkpoint.md)
 - [A lost boundary hid a trim for a second](bugs/a-lost-boundary-hid-a-trim-for-a-second.md)
 - [A lost catalog freed its names](bugs/a-lost-catalog-freed-its-names.md)
-- [A drop hid a lost catalog entry](bugs/a-drop-hid-a-lost-catalog-entry.md)
-- [A late deletion got a garbled error](bugs/a-late-deletion-got-a-garbled-error.md)
 - [A lost first slot took its table's name for good](bugs/a-lost-first-slot-took-the-name.md)
 - [A lost slot was taken for the log's end](bugs/a-lost-slot-was-taken-for-the-end.md)
 - [A lost witness counted as none](bugs/a-lost-witness-counted-as-none.md)
@@ -117,6 +122,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A repeated drop took a newer index](bugs/a-repeated-drop-took-a-newer-index.md)
 - [A retry was refused as a late copy while its first copy could still commit](bugs/a-retry-was-called-a-late-copy.md)
 - [A table existed and was not listed](bugs/a-table-existed-and-was-not-listed.md)
+- [A trim of the log refused the repeat of a setting](bugs/a-trim-refused-the-repeat-of-a-setting.md)
 - [An earlier restore excused a lost witness](bugs/an-earlier-restore-excused-a-lost-witness.md)
 - [A part that was never committed fixed a unit](bugs/an-uncommitted-part-fixed-a-unit.md)
 - [An upload outlived the ids that it used](bugs/an-upload-outlived-the-ids-that-it-used.md)
@@ -212,6 +218,8 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 **Decisions**
 
 - [A source is a stream of changes](decisions/a-source-is-a-stream-of-changes.md)
+- [A tail for followed tables](decisions/a-tail-for-followed-tables.md)
+- [Defaults and promotions belong to columns](decisions/defaults-belong-to-columns.md)
 - [Equality deletes at the customer's rate](decisions/equality-deletes-at-the-customers-rate.md)
 - [Following an Iceberg table](decisions/following-a-table.md)
 - [Following Delta through the Iceberg follower](decisions/following-delta.md)
@@ -225,6 +233,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A build beside a flood of followed files](bugs/a-build-beside-a-flood-of-followed-files.md)
 - [A change of columns was recorded in pieces](bugs/a-change-of-columns-was-recorded-in-pieces.md)
 - [A Delta log that was cleaned during `verify` was called damaged](bugs/a-cleaned-delta-log-was-called-damaged.md)
+- [A Delta partition's time was taken for UTC](bugs/a-delta-partitions-time-was-taken-for-utc.md)
 - [A dropped partition column was null](bugs/a-dropped-partition-column-was-null.md)
 - [A followed column was null, or had another value than in Spark](bugs/a-followed-column-was-null-or-stale.md)
 - [A followed table believed its writers](bugs/a-followed-table-believed-its-writers.md)
@@ -234,23 +243,30 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A lake that hung stopped other tables' commits](bugs/a-hanging-lake-stopped-other-tables.md)
 - [A late doubt stopped all comparisons](bugs/a-late-doubt-stopped-all-comparisons.md)
 - [A late follower skipped whole snapshots](bugs/a-late-follower-skipped-whole-snapshots.md)
+- [A legacy date stopped a Delta table's index](bugs/a-legacy-date-stopped-a-delta-index.md)
 - [A moved source kept its deleted rows](bugs/a-moved-source-kept-its-deleted-rows.md)
 - [A plan or a look failed by chance](bugs/a-plan-or-a-look-failed-by-chance.md)
+- [A purge spoke for a followed table's source](bugs/a-purge-spoke-for-a-followed-tables-source.md)
 - [A read of the latest was expired](bugs/a-read-of-the-latest-was-expired.md)
 - [A read token was told a catalog's password](bugs/a-read-token-was-told-a-catalogs-password.md)
 - [A replaced source failed its indexes for good](bugs/a-replaced-source-failed-its-indexes.md)
 - [A restore gave nulls in converted files](bugs/a-restore-gave-nulls-in-converted-files.md)
 - [Time travel lost rows after a partition column was retyped](bugs/a-retyped-partition-column-lost-rows.md)
 - [A reused path kept its old entries](bugs/a-reused-path-kept-its-old-entries.md)
+- [A rollback replayed older snapshots](bugs/a-rollback-replayed-older-snapshots.md)
 - [A scan missed an overwritten manifest](bugs/a-scan-missed-an-overwritten-manifest.md)
 - [A source erased its partitions, and overwritten rows came back](bugs/a-source-erased-its-partitions.md)
+- [A source that demands its own plans was read whole](bugs/a-source-that-demands-its-own-plans-was-read-whole.md)
+- [A Delta table at level 4 confused two spellings](bugs/a-table-at-level-4-confused-two-spellings.md)
 - [A vacuum during an inquiry failed a build](bugs/a-vacuum-during-an-inquiry-failed-a-build.md)
 - [A waiting read cost a snapshot](bugs/a-waiting-read-cost-a-snapshot.md)
 - [An empty version hint stopped following](bugs/an-empty-version-hint-stopped-following.md)
+- [An index answered for a snapshot of another default](bugs/an-index-answered-for-a-snapshot-of-another-default.md)
 - [An older Delta table confused two spellings](bugs/an-older-delta-table-confused-two-spellings.md)
 - [An upgrade expired a followed table's history](bugs/an-upgrade-expired-followed-history.md)
 - [Builds on followed tables hung or were refused](bugs/builds-on-followed-tables-hung-or-were-refused.md)
 - [First deletes were lost beside a covering index](bugs/first-deletes-were-lost-beside-a-covering-index.md)
+- [Flink's deprecated source passed the stop for -0.0](bugs/flinks-deprecated-source-passed-the-stop.md)
 - [Following stopped on ordinary tables](bugs/following-stopped-on-ordinary-tables.md)
 - [Moving twins undid a follower's deletes](bugs/moving-twins-undid-a-followers-deletes.md)
 - [New servers served a table that an earlier release had spoiled](bugs/new-servers-served-a-spoiled-table.md)
@@ -270,6 +286,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Another look at the open faults of Iceberg clients](decisions/another-look-at-the-faults-of-iceberg-clients.md)
 - [Appends that rest on a read](decisions/appends-that-rest-on-a-read.md)
 - [Copies that every reader gets right](decisions/copies-that-every-reader-gets-right.md)
+- [An append replaces rows only if its writer says so](decisions/declared-upserts.md)
 - [Files whose life is not their table's](decisions/files-that-two-parties-rely-on.md)
 - [Flink writes beside other writers](decisions/flink-beside-other-writers.md)
 - [Flink's lookup join](decisions/flinks-lookup-join.md)
@@ -285,6 +302,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 **Bugs**
 
 - [Spark's cached table lacked a partition spec](bugs/a-cached-table-lacked-a-spec.md)
+- [The changelog of a table in Spark's cache was empty](bugs/a-cached-tables-changelog-was-empty.md)
 - [A cancelled connect threw a null pointer](bugs/a-cancelled-connect-threw-a-null-pointer.md)
 - [A changelog from before the listed commits was empty](bugs/a-changelog-before-the-cut-was-empty.md)
 - [A changelog left out a deletion of whole files](bugs/a-changelog-left-out-a-deletion.md)
@@ -294,6 +312,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A cut manifest list of an earlier snapshot gave an empty table](bugs/a-cut-list-of-an-earlier-snapshot-was-empty.md)
 - [A Delta plan did not prove its commit](bugs/a-delta-plan-did-not-prove-its-commit.md)
 - [An imported file can change after its plan](bugs/a-file-can-change-after-its-plan.md)
+- [A filter on a transform got status 500](bugs/a-filter-on-a-transform-got-500.md)
 - [A filter on the greatest float found nothing](bugs/a-filter-on-the-greatest-float-found-nothing.md)
 - [A first plan failed on a stopping server](bugs/a-first-plan-failed-on-a-stopping-server.md)
 - [A frozen server holds a stream for 10 s](bugs/a-frozen-server-holds-a-stream.md)
@@ -321,6 +340,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A variant kept a Delta table from its indexes](bugs/a-variant-kept-a-delta-table-from-its-indexes.md)
 - [A widened partition column failed time travel](bugs/a-widened-partition-failed-time-travel.md)
 - [Alerts missed the first damage, and Iceberg's commits](bugs/alerts-missed-first-damage-and-iceberg-commits.md)
+- [An append kept any one of a key's rows](bugs/an-append-kept-any-one-of-a-keys-rows.md)
 - [An empty append hangs a stream that plans asynchronously](bugs/an-empty-append-hangs-an-async-stream.md)
 - [An export took a path's value from a damaged manifest](bugs/an-export-took-a-path-value-from-a-damaged-manifest.md)
 - [An Iceberg append wiped a missing column](bugs/an-iceberg-append-wiped-a-missing-column.md)
@@ -342,10 +362,12 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Flink dropped -0.0 in a followed table](bugs/flink-dropped-a-followed-negative-zero.md)
 - [Flink dropped -0.0](bugs/flink-dropped-negative-zero.md)
 - [Flink fails on a decimal literal](bugs/flink-fails-on-a-decimal-literal.md)
+- [Flink matched the replaced bytes of an old server](bugs/flink-matched-replaced-bytes-of-an-old-server.md)
 - [Flink trusted a key at a snapshot with duplicates](bugs/flink-trusted-a-key-with-old-duplicates.md)
 - [Flink was taken for Spark, and dropped -0.0](bugs/flink-was-taken-for-spark.md)
 - [Flink's delete files outlasted a purge](bugs/flinks-delete-files-outlasted-a-purge.md)
 - [Flink's lookup join failed on nested keys and on text that is not UTF-8](bugs/flinks-join-failed-on-nested-and-raw-keys.md)
+- [Flink's join failed on a day in quotes, and blamed the index for a cast](bugs/flinks-join-refused-a-quoted-day-and-blamed-the-index.md)
 - [Flink's join went blind after its index changed](bugs/flinks-join-went-blind-after-its-index-changed.md)
 - [Flink's retries mixed up maps](bugs/flinks-retries-mixed-up-maps.md)
 - [Flink's retries took a failure for no match](bugs/flinks-retries-took-a-failure-for-no-match.md)
@@ -355,15 +377,18 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Time travel missed infinities once a float's name belonged to a double](bugs/infinities-were-missed-once-a-name-was-used-again.md)
 - [Iceberg Java missed rows by manifests](bugs/java-missed-rows-by-manifests.md)
 - [Manifests named instants as snapshots](bugs/manifests-named-instants-as-snapshots.md)
+- [Files that mislead a client were served to it when they were too many to copy](bugs/misleading-files-were-served-when-too-many-to-copy.md)
 - [Three readers got wrong rows where copies were affordable](bugs/more-readers-get-copies.md)
 - [One appended NaN blocked a table](bugs/one-appended-nan-blocked-a-table.md)
 - [One refusal let another statement pass](bugs/one-refusal-let-another-statement-pass.md)
+- [One row's value let another row wipe](bugs/one-rows-value-let-another-row-wipe.md)
 - [Plans got 500 from a server that was merely away](bugs/plans-got-500-from-a-server-that-was-away.md)
 - [Plans left threads while a catalog hung](bugs/plans-left-threads-while-a-catalog-hung.md)
 - [Plans of a followed table missed rows](bugs/plans-of-a-followed-table-missed-rows.md)
 - [Polars applied position deletes to other files](bugs/polars-applied-deletes-to-other-files.md)
 - [Polars failed on a shared delete file](bugs/polars-failed-on-a-shared-delete-file.md)
 - [Polars failed on any filter](bugs/polars-failed-on-any-filter.md)
+- [Polars, and Iceberg Java, read newer rows through an old handle](bugs/polars-read-through-an-old-handle.md)
 - [PyIceberg could not list the entry of a delete file](bugs/pyiceberg-could-not-list-a-delete-file.md)
 - [PyIceberg missed a NaN by manifests](bugs/pyiceberg-missed-a-nan-by-manifests.md)
 - [PyIceberg missed a followed table's NaN and zeros](bugs/pyiceberg-missed-followed-nan-and-zeros.md)
@@ -405,6 +430,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [CSV that round-trips](decisions/csv-that-round-trips.md)
 - [Input that could mean two things](decisions/input-that-could-mean-two-things.md)
 - [Large imports beside writers](decisions/large-imports-beside-writers.md)
+- [Paths and formats are never guessed](decisions/paths-and-formats-are-never-guessed.md)
 - [Sums soon after a take-in](decisions/sums-soon-after-a-take-in.md)
 - [Text that is not UTF-8](decisions/text-that-is-not-utf8.md)
 
@@ -415,6 +441,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A column of doubles was guessed as text](bugs/a-column-of-doubles-was-guessed-as-text.md)
 - [A column with no value refused a folder](bugs/a-column-with-no-value-refused-a-folder.md)
 - [A deletion took every cell of a JSON row for a value](bugs/a-deletion-took-every-cell-for-a-value.md)
+- [A file's format was guessed from its content](bugs/a-files-format-was-guessed-from-its-content.md)
 - [A new table's first file with durations got 503](bugs/a-first-commit-with-durations-got-503.md)
 - [A flipped bit in an imported file gave another value](bugs/a-flipped-bit-in-an-import-gave-another-value.md)
 - [A float condition was rounded](bugs/a-float-condition-was-rounded.md)
@@ -432,6 +459,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A map lost the entries of a repeated key](bugs/a-map-lost-the-entries-of-a-repeated-key.md)
 - [A missing locale changed keys](bugs/a-missing-locale-changed-keys.md)
 - [A missing time of fastparquet became a date](bugs/a-missing-time-of-fastparquet-became-a-date.md)
+- [A missing value changed a column's type, and the folder was refused](bugs/a-missing-value-changed-a-columns-type.md)
 - [A name meant another column in an earlier snapshot](bugs/a-name-meant-another-column.md)
 - [A named file that its table had removed was imported](bugs/a-named-file-that-its-table-had-removed-was-imported.md)
 - [A new level of folders was passed over](bugs/a-new-level-of-folders-was-passed-over.md)
@@ -456,8 +484,11 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [An import called a rewritten file taken](bugs/an-import-called-a-rewritten-file-taken.md)
 - [An import kept part 9 over part 10](bugs/an-import-kept-part-9-over-part-10.md)
 - [An import passed over a file that was given up](bugs/an-import-passed-over-a-file-that-was-given-up.md)
+- [An import took a file before its rename](bugs/an-import-took-a-file-before-its-rename.md)
 - [A repeated import trusted an equal footer](bugs/an-import-trusted-an-equal-footer.md)
+- [An import was silent about files that it could not judge](bugs/an-import-was-silent-about-files-that-it-could-not-judge.md)
 - [An imported file disagreed with its partition](bugs/an-imported-file-disagreed-with-its-partition.md)
+- [An overwritten partition was imported beside its old rows](bugs/an-overwritten-partition-was-imported-beside-its-old-rows.md)
 - [An upload wiped a column of paths](bugs/an-upload-wiped-a-column-of-paths.md)
 - [Chance picked a row among many files](bugs/chance-picked-a-row-among-many-files.md)
 - [Other programs' CSV lost apostrophes](bugs/csv-lost-apostrophes.md)
@@ -475,7 +506,9 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Nanoseconds mixed with milliseconds in a declared column](bugs/nanoseconds-mixed-with-milliseconds-in-a-declared-column.md)
 - [Old imports and appended files escaped the guards](bugs/old-imports-escaped-the-guards.md)
 - [Times of day from 0.1.0 mixed their units](bugs/old-times-of-day-mixed-their-units.md)
+- [One commit merged sibling folders](bugs/one-commit-merged-sibling-folders.md)
 - [One element of a list spoke for the others](bugs/one-element-of-a-list-spoke-for-the-others.md)
+- [One INT96 time stopped an index](bugs/one-int96-time-stopped-an-index.md)
 - [Ordinary folders were refused or got another type](bugs/ordinary-folders-were-refused-or-retyped.md)
 - [Our own CSV asked for an option](bugs/our-own-csv-asked-for-an-option.md)
 - [`--output` lost lines and modes](bugs/output-files-lost-lines-and-modes.md)
@@ -490,14 +523,12 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The guard of missing values raced a commit](bugs/the-guard-of-missing-values-raced-a-commit.md)
 - [The old command put apostrophes into values](bugs/the-old-command-put-apostrophes-into-values.md)
 - [Timestamps became nanoseconds beside milliseconds](bugs/timestamps-became-nanoseconds-beside-milliseconds.md)
+- [Two dots after a link named another file](bugs/two-dots-after-a-link-named-another-file.md)
 - [Types that only a note or a name shows](bugs/types-that-only-notes-show.md)
 - [Files that could never be read got in](bugs/unreadable-files-got-in.md)
-- [An import took a file before its rename](bugs/an-import-took-a-file-before-its-rename.md)
 - [`--values-from` took the quotes of CSV for part of the values](bugs/values-from-took-csv-as-it-stood.md)
 - [Write dropped the values in a path](bugs/write-dropped-the-values-in-a-path.md)
 - [`write` refused a scan's JSON](bugs/write-refused-a-scans-json.md)
-- [An import was silent about files that it could not judge](bugs/an-import-was-silent-about-files-that-it-could-not-judge.md)
-- [Two dots after a link named another file](bugs/two-dots-after-a-link-named-another-file.md)
 
 ## Parquet and the formats of runs
 
@@ -521,6 +552,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 **Decisions**
 
+- [Every start with no running peer skips instants](decisions/every-cold-start-skips-instants.md)
 - [Evidence before what cannot be undone](decisions/evidence-before-what-cannot-be-undone.md)
 - [Telling that a data file is still the same](decisions/file-identity.md)
 - [A visible object in the folder store must be durable](decisions/folder-store-durability.md)
@@ -535,6 +567,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A repair that could not end held up settling](bugs/a-blocked-repair-held-up-settling.md)
 - [A brief denial failed a build for good](bugs/a-brief-denial-failed-a-build.md)
 - [A brief denial let a sound file be given up](bugs/a-brief-denial-gave-up-a-sound-file.md)
+- [A catalog's endpoint was ignored](bugs/a-catalogs-endpoint-was-ignored.md)
 - [A checkpoint that wrote many keys twice never committed](bugs/a-checkpoint-that-wrote-many-keys-twice-never-committed.md)
 - [A cluster was started inside its store](bugs/a-cluster-was-started-inside-its-store.md)
 - [A commit landed after its store was retired](bugs/a-commit-landed-after-its-store-was-retired.md)
@@ -547,16 +580,17 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A brief denial of the cluster's own store failed a build](bugs/a-denial-to-workers-failed-a-build.md)
 - [A digest was taken of rotten bytes](bugs/a-digest-was-taken-of-rotten-bytes.md)
 - [A first start claims a mount point](bugs/a-first-start-claims-a-mount-point.md)
+- [A followed table stayed damaged by a lost vector](bugs/a-followed-table-stayed-damaged-by-a-lost-vector.md)
 - [A follower missed a slot that was lost at once](bugs/a-follower-missed-a-slot-lost-at-once.md)
 - [A frozen main store blocked a takeover beside a separate log store](bugs/a-frozen-main-store-blocked-a-takeover.md)
 - [A further store's key cannot be changed](bugs/a-further-stores-key-cannot-be-changed.md)
 - [A file that the workers could read was given up](bugs/a-give-up-asked-no-worker.md)
 - [A key lookup missed a live row after deletes were given up](bugs/a-key-lookup-missed-a-row-after-a-give-up.md)
+- [A late draft or copy outlived a purge](bugs/a-late-draft-outlived-a-purge.md)
 - [A file that S3 denies for good could not be given up](bugs/a-locked-file-could-not-be-given-up.md)
 - [A lone registered file never got a digest](bugs/a-lone-registered-file-got-no-digest.md)
 - [A lost file made settling read all its missed keys every minute](bugs/a-lost-file-made-settling-read-its-missed-keys-again.md)
 - [A lost file slowed a table's builds](bugs/a-lost-file-slowed-builds.md)
-- [Cleanup took the second copy of unsettled keys](bugs/cleanup-took-the-second-copy-of-keys.md)
 - [One lost key set made a keyed table unreadable for good](bugs/a-lost-key-set-ended-a-table.md)
 - [A lost layout was replaced by another](bugs/a-lost-layout-was-replaced.md)
 - [A lost list hid replaced files from a purge](bugs/a-lost-list-hid-replaced-files.md)
@@ -564,6 +598,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A merge could take a lost history's receipt](bugs/a-merge-took-a-lost-historys-receipt.md)
 - [A new node started a cluster on a mount point](bugs/a-new-node-started-on-a-mount-point.md)
 - [A plain repair brought a deleted row back](bugs/a-plain-repair-undid-a-delete.md)
+- [A profile's endpoint was taken for AWS](bugs/a-profiles-endpoint-was-taken-for-aws.md)
 - [A repair did without a sound spare](bugs/a-repair-did-without-a-sound-spare.md)
 - [A repair missed what cleanup had taken](bugs/a-repair-missed-what-cleanup-had-taken.md)
 - [A repair reported a key set that had just been made again](bugs/a-repair-reported-a-key-set-just-made-again.md)
@@ -583,6 +618,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A silent store held requests for minutes](bugs/a-silent-store-held-requests-for-minutes.md)
 - [A slow upload through a proxy was given up again and again](bugs/a-slow-upload-was-given-up-again-and-again.md)
 - [A snapshot of a disk passed for the main store](bugs/a-snapshot-passed-for-the-main-store.md)
+- [A starting server exited as the canary changed](bugs/a-starting-server-exited-as-the-canary-changed.md)
 - [A store went back to its canary](bugs/a-store-went-back-to-its-canary.md)
 - [A timeout made a sound vector count as lost](bugs/a-timeout-made-a-vector-count-as-lost.md)
 - [A trial took the live stores when only a worker had been upgraded](bugs/a-trial-took-live-stores-beside-an-upgraded-worker.md)
@@ -597,6 +633,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [An unmounted folder took commits](bugs/an-unmounted-folder-took-commits.md)
 - [An upgrade from the first release lost rows](bugs/an-upgrade-from-the-first-release-lost-rows.md)
 - [Both copies of a delete share a store](bugs/both-copies-of-a-delete-share-a-store.md)
+- [Cleanup took the second copy of unsettled keys](bugs/cleanup-took-the-second-copy-of-keys.md)
 - [Commits land in a blank store](bugs/commits-land-in-a-blank-store.md)
 - [Deletes were given up on the server's word](bugs/deletes-were-given-up-on-the-servers-word.md)
 - [Giving up a store deletes sound inputs](bugs/giving-up-a-store-deletes-sound-inputs.md)
@@ -608,12 +645,12 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Lost receipts had no way out](bugs/lost-receipts-had-no-way-out.md)
 - [Lost block sums stayed lost](bugs/lost-sums-stayed-lost.md)
 - [MinIO locks a slot while a put's body is on its way](bugs/minio-locks-a-slot-during-a-put.md)
-- [A late draft or copy outlived a purge](bugs/a-late-draft-outlived-a-purge.md)
 - [MinIO with two pools let two conditional puts win](bugs/minio-with-two-pools-let-two-puts-win.md)
 - [New deletes had their spare in memory](bugs/new-deletes-had-their-spare-in-memory.md)
 - [No commit passes after the upload store is retired](bugs/no-commit-passes-after-the-upload-store-is-retired.md)
 - [One quick reply throttled a worker for good](bugs/one-quick-reply-throttled-for-good.md)
 - [One rotten object stopped all settling](bugs/one-rotten-object-stopped-all-settling.md)
+- [Other S3 stores refused our requests](bugs/other-s3-stores-refused-our-requests.md)
 - [Receipts were given up on the server's word](bugs/receipts-were-given-up-on-the-servers-word.md)
 - [A repair deleted the only sound copy of compacted rows](bugs/repair-deleted-the-inputs-of-a-damaged-output.md)
 - [A plain repair passed over rot](bugs/repair-passed-over-rot.md)
@@ -624,7 +661,6 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The main store's listings went unprobed](bugs/the-main-stores-listings-went-unprobed.md)
 - [Throttling failed a build for good](bugs/throttling-failed-a-build.md)
 - [A node with wrong flags rewrote the layout](bugs/wrong-flags-rewrote-the-layout.md)
-- [A followed table stayed damaged by a lost vector](bugs/a-followed-table-stayed-damaged-by-a-lost-vector.md)
 
 ## Cleanup, retention and erasure
 
@@ -746,8 +782,10 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Upgrading with no stop](decisions/feature-levels.md)
 - [Handing a table over](decisions/handing-over.md)
 - [Leaving a frozen server](decisions/leaving-a-frozen-server.md)
+- [Migrating at open](decisions/migrating-at-open.md)
 - [Nodes before 0.4.0 are refused](decisions/nodes-before-0.4.md)
 - [A failure may be the worker's own](decisions/odd-workers.md)
+- [No table runs below level 5](decisions/one-feature-level.md)
 - [Passing the failover check](decisions/passing-the-failover-check.md)
 - [Restarting every node under a backlog of writers](decisions/restarting-under-load.md)
 - [Standing still for each write](decisions/standing-still.md)
@@ -760,29 +798,34 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Behind one address, a frozen server held calls without end](bugs/a-frozen-server-held-calls-behind-one-address.md)
 - [A gateway's 404 ended a starting node](bugs/a-gateways-404-ended-a-starting-node.md)
 - [A killed node left a ghost server for 0.3.0](bugs/a-killed-node-left-a-ghost-server.md)
+- [A resting table was read below level 5](bugs/a-resting-table-was-read-below-level-5.md)
 - [A revoked token still worked](bugs/a-revoked-token-still-worked.md)
+- [A row that level 4 had dropped stayed missing](bugs/a-row-that-level-4-had-dropped-stayed-missing.md)
 - [A sequencer without the main store kept its tables](bugs/a-sequencer-without-the-main-store-kept-its-tables.md)
 - [A server could not turn a copy down while its main store was away](bugs/a-server-could-not-turn-a-copy-down.md)
 - [A slow listing stopped a table](bugs/a-slow-listing-stopped-a-table.md)
 - [A starting node exited at a gateway's maintenance page](bugs/a-starting-node-left-at-a-maintenance-page.md)
+- [A stopping node lost counts of reads](bugs/a-stopping-node-lost-counts-of-reads.md)
+- [A table at level 4 mixed units of time](bugs/a-table-at-level-4-mixed-units-of-time.md)
 - [A worker's death counted against no task](bugs/a-workers-death-counted-against-no-task.md)
 - [An Error ended a loop in silence](bugs/an-error-ended-a-loop-in-silence.md)
 - [An exiting node said nothing](bugs/an-exiting-node-said-nothing.md)
 - [A repeated delete was lost beside a worker of 0.3.0](bugs/an-old-worker-missed-a-revived-row.md)
+- [An older worker could not read a deletion](bugs/an-older-worker-could-not-read-a-deletion.md)
 - [Thousands of half-sent requests that closed together stalled `/health`](bugs/closing-connections-stalled-health.md)
 - [`cluster up` took another cluster's server for its own](bugs/cluster-up-took-another-clusters-server.md)
 - [`cluster down` on a copied folder stopped the original](bugs/down-on-a-copied-folder-stopped-the-original.md)
 - [A table made in a server's first seconds got derived ids beside a running 0.3.0 server](bugs/ids-were-derived-beside-a-running-older-server.md)
 - [Killed nodes left objects in `probe/peers/`](bugs/killed-nodes-left-their-proofs.md)
 - [The Kubernetes workers could follow nothing](bugs/kubernetes-workers-could-follow-nothing.md)
+- [Old levels held up reads and commits](bugs/old-levels-held-up-reads-and-commits.md)
 - [One lost listing delayed a takeover](bugs/one-lost-listing-delayed-a-takeover.md)
 - [The status page showed another question's rows](bugs/the-status-page-showed-other-rows.md)
 - [Two clusters started in one folder](bugs/two-clusters-started-in-one-folder.md)
 - [Two guards refused what had worked](bugs/two-guards-refused-too-much.md)
 - [Two sides of a partition fought over the panel](bugs/two-sides-fought-over-the-panel.md)
 - [Urgent upkeep ran at low priority](bugs/urgent-upkeep-ran-at-low-priority.md)
-- [A stopping node lost counts of reads](bugs/a-stopping-node-lost-counts-of-reads.md)
-- [An older worker could not read a deletion](bugs/an-older-worker-could-not-read-a-deletion.md)
+- [What earlier releases left in the store](bugs/what-earlier-releases-left-in-the-store.md)
 
 ## Tests, benchmarks and the code
 
