@@ -36,6 +36,11 @@ class ImportTest(TableTest):
         table = catalog(warehouse="upserts").create_table(self.identifier, schema, properties={"tidemark.key": "id"})
         with self.assertRaisesRegex(BadRequestError, "--ignore-folders region"):
             table.add_files([self.put("region=uk/a.parquet", pa.table({"id": [1]}, schema))], check_duplicate_files=False)
+        real = os.path.dirname(self.put("plain/a.parquet", pa.table({"id": [1]}, schema)))
+        link = os.path.join(os.path.dirname(real), "region=fr")
+        os.symlink(real, link)
+        with self.assertRaisesRegex(BadRequestError, "--ignore-folders region"):
+            table.add_files([link + "/a.parquet"], check_duplicate_files=False)
         self.assertEqual(self.own_rows(), [])
 
     def test_hive_folders(self) -> None:

@@ -14,7 +14,9 @@ def case(site):
     uk = site.put("t/region=uk/store=8/a.parquet", {"id": [1], "pence": [1]})
     fr = site.put("t/region=fr/store=8/a.parquet", {"id": [1], "pence": [2]})
     if not CONTROL:
-        attempt(lambda: node.cli("write", "t", uk))
+        first = attempt(lambda: node.cli("write", "t", uk))
+        if first.startswith("error") and "--ignore-folders region" not in first:
+            return False, f"expected a write, or a refusal that names the option, got {first}"
     said = attempt(lambda: node.cli("write", "t", *([uk, fr] if CONTROL else [fr])))
     return said.startswith("error") and "region" in said, f"expected the second region to be refused, got {node.rows('t')}"
 

@@ -12,7 +12,9 @@ def case(site):
     node = site.node(role="server")
     site.put("days/a.parquet", {"id": [1]})
     unfinished = site.put("days/b.parquet" + (".tmp" if CONTROL else ".tmp.1234"), {"id": [2]})
-    attempt(lambda: node.cli("import", "t", unfinished.parent))
+    first = attempt(lambda: node.cli("import", "t", unfinished.parent))
+    if first.startswith("error") and (CONTROL or unfinished.name not in first):
+        return False, f"expected an import, or a refusal that names the unusual file, got {first}"
     unfinished.rename(unfinished.with_name("b.parquet"))
     attempt(lambda: node.cli("import", "t", unfinished.parent))
     files = node.call("GET", "/v1/tables/t")["files"]

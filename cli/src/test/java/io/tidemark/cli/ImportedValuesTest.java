@@ -118,13 +118,43 @@ class ImportedValuesTest {
     }
 
     @Test
+    void aFolderThatOnlyALinksPathHasCountsToo() throws IOException {
+        Path regions = Files.createDirectories(folder.resolve("lake/linked-regions"));
+        for (String region : List.of("uk", "fr")) {
+            Path file = save("behind-regions/" + region + "/a", "id:long", "{\"id\":1}");
+            Files.createSymbolicLink(regions.resolve("region=" + region), file.getParent());
+        }
+        String command = "import linked_regions " + regions + "/region=uk ";
+
+        shell.fails(ExitCode.INVALID, command + regions + "/region=fr --key id --upsert", "another 'region'");
+        shell.ok(command + "--key id");
+        for (String place : List.of("/region=fr", "/region=fr/a.parquet")) {
+            shell.fails(ExitCode.INVALID, "import linked_regions " + regions + place, "--ignore-folders region");
+        }
+
+        save("behind-regions/uk/b", "id:long", "{\"id\":2}");
+        shell.ok(command.strip());
+        assertThat(shell.rows("scan linked_regions")).containsExactlyInAnyOrder("1", "2");
+    }
+
+    @Test
+    void aFirstImportKnowsALevelInAnyCase() throws IOException {
+        Path uk = save("cased-regions/Region=uk/a", "id:long", "{\"id\":1}");
+        Path fr = save("cased-regions/region=fr/a", "id:long", "{\"id\":1}");
+
+        shell.fails(
+                ExitCode.INVALID, "import cased_regions " + uk + " " + fr + " --key id --upsert", "another 'region'");
+    }
+
+    @Test
     void anOverwrittenPartitionIsNotImportedBesideItsOldRows() throws IOException {
         Path old = save("overwritten/day=1/part-aaa", "id:long", "{\"id\":1}");
         save("overwritten/day=2/part-aaa", "id:long", "{\"id\":2}");
         shell.ok("import overwritten lake/overwritten");
         Files.move(old, old.resolveSibling("part-bbb.parquet"));
 
-        for (String folder : List.of("lake/overwritten", "lake/overwritten/day=1")) {
+        for (String folder :
+                List.of("lake/overwritten", "lake/overwritten/day=1", "lake/overwritten/day=1/part-bbb.parquet")) {
             shell.fails(ExitCode.INVALID, "import overwritten " + folder, "day=1/part-aaa.parquet", "--give-up");
         }
 

@@ -39,7 +39,6 @@ import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DistinctKeys;
-import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -118,7 +117,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         List<String> real = context.scheduler().map(files, PARALLEL_READS, file -> realPath(table, file)).stream()
                 .distinct()
                 .toList();
-        requireNoneMissing(table, Locations.asFolder(location), listed.keySet());
+        new MissingFiles(context, table).requireNoneBelow(Locations.asFolder(location), listed.keySet());
         List<String> fresh = new TakenFiles(context, table, () -> server.table(name)).untaken(real);
         Set<String> taken = new LinkedHashSet<>(real);
         fresh.forEach(taken::remove);
@@ -131,21 +130,6 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         List<String> unverified = new RewrittenFiles(context, table).requireNoneAmong(listed);
         PathLevels.checkBelow(Locations.asFolder(location), table.header(), fresh);
         return new NewFiles(fresh, unverified);
-    }
-
-    /** A writer that overwrites a partition, or renames a file, leaves the same rows under a new name. */
-    private void requireNoneMissing(TableState table, String folder, Set<String> listed) {
-        table.filesAt(table.instant(), FileTrait.OUTSIDE_STORE)
-                .map(file -> file.source().location())
-                .filter(file -> file.startsWith(folder) && !listed.contains(file))
-                .filter(file -> context.store().stat(file).isEmpty())
-                .findFirst()
-                .ifPresent(missing -> {
-                    throw ErrorCode.INVALID.error("Cannot import " + folder + ": table '" + table.name()
-                            + "' still reads " + missing + ", which is missing, so a new file may hold its rows again."
-                            + " Put it back, or drop its rows with `tidemark repair " + table.name() + " --give-up "
-                            + missing + "`.");
-                });
     }
 
     /** Checks a commit's files, binds them to the values in their paths, and has {@code execute} commit them. */
@@ -228,6 +212,9 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         if (commit.imports() || first) {
             new LoggedFiles(context, policy).requireLive(files);
         }
+        if (commit.imports()) {
+            new MissingFiles(context, table).requireNoneBeside(files);
+        }
         InputRules rules =
                 commit.imports() ? InputProperties.rulesOf(table) : InputProperties.rulesForParquetOfPrograms(table);
         int parallelism = parallelFooters(context, files.getFirst());
@@ -238,7 +225,9 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
             String given = commit.files().get(place);
             String real = files.get(place);
             if (!given.equals(real)) {
-                return find(table, rules, policy.asNamed(given), real);
+                String named = policy.asNamed(given);
+                PathLevels.checkKeyed(table.header(), List.of(named));
+                return find(table, rules, named, real);
             }
             // Neighbours are mostly alike, and judging each would leave garbage faster than a small server collects it.
             String folder = real.substring(0, real.lastIndexOf('/'));
@@ -347,9 +336,13 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
 
     private String realPath(TableState table, String named) {
         String real = policy.check(named);
-        return real.equals(named) || !PathValues.of(named).namesAny(table.schema())
-                ? real
-                : find(table, InputRules.NONE, named, real).offer.location();
+        if (real.equals(named)) {
+            return real;
+        }
+        PathLevels.checkKeyed(table.header(), List.of(named));
+        return PathValues.of(named).namesAny(table.schema())
+                ? find(table, InputRules.NONE, named, real).offer.location()
+                : real;
     }
 
     /** A file is known by its real path, so a value that only a link's path has would be lost. */

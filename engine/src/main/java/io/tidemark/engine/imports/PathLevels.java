@@ -144,13 +144,26 @@ public final class PathLevels {
         return grown;
     }
 
-    /** The properties of a new table of these files. */
-    public static Map<String, String> passedIn(Schema schema, List<String> files) {
+    /** The properties of a new table of these files, as they were named and as links lead. */
+    public static Map<String, String> passedIn(Schema schema, List<String> named, List<String> real) {
+        requireOneValueAbove(schema, named);
+        requireOneValueAbove(schema, real);
+        String passed = Stream.concat(real.stream(), named.stream())
+                .flatMap(file -> Stream.concat(
+                        unknownLevels(schema, file).stream(),
+                        allWithNoColumn(schema, file).stream().map(PathLevels::withValue)))
+                .map(level -> level.toLowerCase(Locale.ROOT))
+                .distinct()
+                .collect(Collectors.joining("/"));
+        return passed.isEmpty() ? Map.of() : HeaderNote.PASSED_LEVELS.of(passed);
+    }
+
+    private static void requireOneValueAbove(Schema schema, List<String> files) {
         Map<String, String> above = new HashMap<>();
         for (String file : files) {
             List<PartitionFolder> levels = PathValues.of(file).partitions();
             for (PartitionFolder level : levels) {
-                String first = above.computeIfAbsent(level.column(), _ -> level.toString());
+                String first = above.computeIfAbsent(lowerCase(level.column()), _ -> level.toString());
                 if (!isColumn(schema, level)
                         && levels.stream().map(String::valueOf).noneMatch(first::equals)) {
                     throw ErrorCode.INVALID.error(
@@ -159,14 +172,6 @@ public final class PathLevels {
                 }
             }
         }
-        String passed = files.stream()
-                .flatMap(file -> Stream.concat(
-                        unknownLevels(schema, file).stream(),
-                        allWithNoColumn(schema, file).stream().map(PathLevels::withValue)))
-                .map(level -> level.toLowerCase(Locale.ROOT))
-                .distinct()
-                .collect(Collectors.joining("/"));
-        return passed.isEmpty() ? Map.of() : HeaderNote.PASSED_LEVELS.of(passed);
     }
 
     private static boolean isInRetainedFiles(TableState table, String level) {

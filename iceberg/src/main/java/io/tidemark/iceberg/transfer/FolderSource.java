@@ -90,7 +90,8 @@ final class FolderSource {
                 .toList();
         requireOneKindOfTime(guessed, files);
         Map<String, String> properties = new HashMap<>(units.added());
-        properties.putAll(PathLevels.passedIn(schema, locations));
+        List<String> named = listed.values().stream().flatMap(List::stream).toList();
+        properties.putAll(PathLevels.passedIn(schema, named, locations));
         if (!guessed.isEmpty()) {
             properties.putAll(InputProperties.guessing(guessed));
         }

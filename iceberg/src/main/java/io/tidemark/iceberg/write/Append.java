@@ -8,12 +8,10 @@ import io.tidemark.engine.columns.PathValues;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.OfferedKeys;
-import io.tidemark.engine.imports.PathLevels;
 import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TakeIn;
-import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.schema.Column;
 import io.tidemark.iceberg.metadata.Json;
@@ -238,8 +236,7 @@ final class Append {
     }
 
     ClientFiles files(ObjectStore store, ImportPolicy policy, TableHeader table) {
-        return asInput(() ->
-                Json.read("manifest", () -> ClientFiles.read(store, policy, new TablePaths(table.id()), snapshots)));
+        return asInput(() -> Json.read("manifest", () -> ClientFiles.read(store, policy, table, snapshots)));
     }
 
     Prepared prepare(NodeContext node, TableHeader header, TableSpec table, ClientFiles files, Sender sender) {
@@ -249,9 +246,9 @@ final class Append {
             throw Updates.refuse("delete from a table that has no key", ONLY_APPENDS);
         }
         ParquetFiles parquet = context.parquet();
-        List<String> inPlace = files.data().stream().filter(Locations::isUri).toList();
-        PathLevels.checkKeyed(header, inPlace);
-        inPlace.forEach(file -> PathValues.of(file).requireNone(table.schema(), parquet));
+        files.data().stream()
+                .filter(Locations::isUri)
+                .forEach(file -> PathValues.of(file).requireNone(table.schema(), parquet));
         List<ParquetSource> sources = context.scheduler()
                 .map(
                         files.data(),

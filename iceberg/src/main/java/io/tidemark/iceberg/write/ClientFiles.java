@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.imports.PathLevels;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Json;
@@ -11,6 +12,7 @@ import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.TableHeader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -45,7 +47,8 @@ record ClientFiles(
     private static final Pattern LATER_ATTEMPT = Pattern.compile("(/snap-[0-9]+)-(?:[2-9]|[1-9][0-9]+)-([^/]+)$");
 
     static ClientFiles read(
-            ObjectStore store, ImportPolicy policy, TablePaths paths, List<org.apache.iceberg.Snapshot> snapshots) {
+            ObjectStore store, ImportPolicy policy, TableHeader table, List<org.apache.iceberg.Snapshot> snapshots) {
+        TablePaths paths = new TablePaths(table.id());
         StoreFileIO metadataIo = new StoreFileIO(
                 store,
                 path -> IcebergPaths.keyOf(store, paths.incoming() + "metadata/", path)
@@ -54,7 +57,7 @@ record ClientFiles(
         StoreFileIO dataIo = new StoreFileIO(
                 store,
                 path -> IcebergPaths.keyOf(store, paths.incoming(), path)
-                        .orElseGet(() -> policy.check(IcebergPaths.toUri(path))));
+                        .orElseGet(() -> inPlace(policy, table, IcebergPaths.toUri(path))));
         ClientFiles files =
                 new ClientFiles(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), dataIo, metadataIo);
         for (org.apache.iceberg.Snapshot snapshot : snapshots) {
@@ -73,6 +76,13 @@ record ClientFiles(
             }
         }
         return files;
+    }
+
+    /** Through a link, the folders of both paths count. */
+    private static String inPlace(ImportPolicy policy, TableHeader table, String uri) {
+        String real = policy.check(uri);
+        PathLevels.checkKeyed(table, List.of(policy.asNamed(uri), real));
+        return real;
     }
 
     static boolean isLaterAttempt(org.apache.iceberg.Snapshot snapshot) {
