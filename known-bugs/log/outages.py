@@ -25,10 +25,10 @@ def read_during_outage(store, server, table, at_its_start=lambda: None):
     def answers(seconds):
         start = time.monotonic()
         while (passed := time.monotonic() - start) < seconds:
-            yield round(passed, 1), attempt(lambda: server.lookup(table, "id", equals=1, at=instant, max_lag_ms=60_000))
+            yield round(passed, 1), attempt(lambda: server.lookup(table, "id", seen, equals=1, at=instant, max_lag_ms=60_000))
             time.sleep(0.25)
 
-    instant = server.call("GET", f"/v1/tables/{table}")["instant"]
+    instant, seen = server.call("GET", f"/v1/tables/{table}")["instant"], server.seen(table)
     assert all(rows == [{"id": 1}] for _, rows in answers(3))
     store.away.set()
     at_its_start()
