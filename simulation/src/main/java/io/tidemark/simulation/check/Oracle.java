@@ -82,6 +82,7 @@ public final class Oracle implements StoreWatcher {
     private final List<BiConsumer<Change, TableState>> watchers = new ArrayList<>();
     private final List<TableState> statesBySlot = new ArrayList<>(List.of(TableState.UNBORN));
     private long slots;
+    private long checkpointed;
     private byte @Nullable [] onlyCopied;
     /** The slots that the log has passed while they had only their copies, with those copies. */
     private final Map<Long, byte[]> hole = new HashMap<>();
@@ -331,10 +332,24 @@ public final class Oracle implements StoreWatcher {
                         .allMatch(id -> state().files().find(id) != null);
     }
 
+    void noteCheckpoint() {
+        checkpointed = Math.max(checkpointed, new TableLog(objects, state().id()).latestCheckpointSlot());
+    }
+
+    /** A stub overwrites what the slot held. */
+    void checkStub(String location) {
+        noteCheckpoint();
+        Violation.unless(
+                slotOf(location) <= checkpointed, () -> location + " became a stub, and no checkpoint has passed it");
+    }
+
+    private static long slotOf(String location) {
+        return Long.parseLong(location.substring(location.lastIndexOf('/') + 1));
+    }
+
     @Override
     public void stored(String location, byte[] bytes) {
-
-        long slot = Long.parseLong(location.substring(location.lastIndexOf('/') + 1));
+        long slot = slotOf(location);
         boolean copy = !location.contains("/slots/");
         if (slot <= slots) {
             if (!copy && slot == slots && onlyCopied != null) {

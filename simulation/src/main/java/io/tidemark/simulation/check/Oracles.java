@@ -59,13 +59,14 @@ public final class Oracles implements StoreWatcher {
 
     @Override
     public void stored(String location, byte[] bytes) {
-        if (SlotCopies.isClaim(bytes.length)) {
-            return;
-        }
-        if (location.contains("/slots/")) {
+        if (location.contains("/checkpoints/")) {
+            of(tableIdIn(location)).noteCheckpoint();
+        } else if (location.contains("/slots/") && SlotCopies.isClaim(bytes.length)) {
+            of(tableIdIn(location)).checkStub(location);
+        } else if (location.contains("/slots/")) {
             byId.computeIfAbsent(tableIdIn(location), _ -> oracleOf(TableLog.decode(bytes, location)))
                     .stored(location, bytes);
-        } else if (COPY.matcher(location).matches()) {
+        } else if (COPY.matcher(location).matches() && !SlotCopies.isClaim(bytes.length)) {
             of(tableIdIn(location)).stored(location, bytes);
         }
     }
