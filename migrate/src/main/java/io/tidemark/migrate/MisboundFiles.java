@@ -6,6 +6,7 @@ import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableState;
@@ -13,12 +14,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Release 0.3.0 read a followed file's own value where Iceberg's readers take its partition's. The sequencer binds such files again. Until
- * then the table's reads are refused, since a lookup by the right value would not come near them.
+ * then the table's reads are refused, since a lookup by the right value would not come near them. The snapshots of those that the source has removed expire.
  */
 final class MisboundFiles implements SourceDoubts {
     /** A comparison holds those of one step in the sequencer's heap. */
@@ -43,8 +45,19 @@ final class MisboundFiles implements SourceDoubts {
                     .node()
                     .sources()
                     .look(Objects.requireNonNull(table.following()).source());
-            Groups.ofSize(suspects(table, head).map(DataFile::id).toList(), FILES_AT_ONCE)
+            Groups.ofSize(
+                            suspects(table, head, table.filesAt(table.instant()))
+                                    .map(DataFile::id)
+                                    .toList(),
+                            FILES_AT_ONCE)
                     .forEach(ids -> leadership.follower().bindAgain(Set.copyOf(ids)));
+            // Afterwards, since the source may remove a file before it is compared.
+            TableState bound = leadership.term().state();
+            Set<Long> uncompared =
+                    suspects(bound, head, removedIn(bound)).map(DataFile::id).collect(Collectors.toSet());
+            if (!uncompared.isEmpty()) {
+                leadership.follower().retake(uncompared);
+            }
         }
     }
 
@@ -60,16 +73,20 @@ final class MisboundFiles implements SourceDoubts {
         return HeaderNote.IDS_DERIVED_FROM.in(table.header()).orElse(Long.MAX_VALUE);
     }
 
+    private static Stream<DataFile> removedIn(TableState table) {
+        return table.retainedFiles(FileQuery.removedThrough(table.instant()))
+                .filter(file -> file.removedAt() > table.horizon());
+    }
+
     /** Release 0.4.0 has seen to the files with no field ids. */
-    private static Stream<DataFile> suspects(TableState table, SourceHead head) {
+    private static Stream<DataFile> suspects(TableState table, SourceHead head, Stream<DataFile> files) {
         Set<Integer> partitioned = head.columnsInPartitions();
         long sound = firstSoundInstant(table);
         return partitioned.isEmpty()
                 ? Stream.empty()
-                : table.filesAt(table.instant())
-                        .filter(file -> file.addedAt() < sound
-                                && file.source().binding().names() == null
-                                && !file.source().binding().constants().keySet().containsAll(partitioned));
+                : files.filter(file -> file.addedAt() < sound
+                        && file.source().binding().names() == null
+                        && !file.source().binding().constants().keySet().containsAll(partitioned));
     }
 
     private boolean areIn(TableState table) {
@@ -77,7 +94,10 @@ final class MisboundFiles implements SourceDoubts {
             return false;
         }
         boolean found = Objects.requireNonNullElseGet(
-                any, () -> suspects(table, means.look()).findAny().isPresent());
+                any,
+                () -> suspects(table, means.look(), Stream.concat(table.filesAt(table.instant()), removedIn(table)))
+                        .findAny()
+                        .isPresent());
         any = found;
         if (found) {
             means.wakeTable();
