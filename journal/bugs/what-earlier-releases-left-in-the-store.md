@@ -16,7 +16,11 @@ The search ends after 5 million objects of one place, and then leaves the mark t
 
 **What is left.**
 
-- If the owner ran `--declare` under 0.5.0 on a table whose first file was already forgotten, that release called the note complete. Its other columns then look declared.
-- A file that 0.3.0 bound wrongly and the source has since removed is not compared, so the retained snapshots that have it keep its values until they expire.
+- If the owner ran `--declare` under 0.5.0 on a table whose first file was already forgotten, that release called the note complete. That stays for a table of 0.4.0 with no key, or one whose owner also set `missing_columns`, since its header is like that of a table of 0.5.0.
+
+**Ended later.**
+
+- Any other such table shows its age by ids that were not derived from the start, or by a key with no count of its columns. Its numbers become guesses again, the declared ones too, since the declaration listed every column that no path names. The id `-1` in the note says that this is done. A note of its own would have shown as a property on nodes of 0.5.0.
+- A file that 0.3.0 may have bound wrongly, and that the source has since removed, cannot be bound again. The snapshots that have it expire.
 
 **Tests.** `EarlierDataTest`, `TimeUnitsTest.everyFooterCountsAndOnlyATableWithNoOtherUnitIsSparedThem` and `FollowUpgradeTest.filesWithFieldIdsAreBoundAgainAndNotReadUntilThen`. The three scripts run the real earlier releases.

@@ -1,12 +1,14 @@
 package io.tidemark.migrate;
 
 import io.tidemark.engine.columns.InputProperties;
+import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.text.InputRules;
 import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
@@ -20,7 +22,23 @@ final class UnnotedGuesses {
     private UnnotedGuesses() {}
 
     static boolean mayBeIn(TableState table) {
-        return table.following() == null && !InputProperties.notesAllGuesses(table.header());
+        TableHeader header = table.header();
+        return table.following() == null
+                && (!InputProperties.notesAllGuesses(header)
+                        || (InputProperties.hasUncheckedNote(header) && isSurelyEarlier(header)));
+    }
+
+    /** Release 0.5.0 gave its tables derived ids from the start, and those with a key a count of their columns. */
+    private static boolean isSurelyEarlier(TableHeader header) {
+        return HeaderNote.IDS_DERIVED_FROM.in(header).orElse(Long.MAX_VALUE) > 0
+                || (header.schema().keyed() && !HeaderNote.EXPECTED_COLUMNS.isIn(header));
+    }
+
+    /** A declaration under 0.5.0 called the note complete, but added the guesses only while an imported first file showed them. */
+    private static boolean mayLackSome(TableState table) {
+        return !InputProperties.notesAllGuesses(table.header())
+                || (table.header().properties().containsKey(PathColumns.DECLARED)
+                        && !(table.file(0) instanceof DataFile first && first.imported()));
     }
 
     static void note(Term term) {
@@ -38,9 +56,10 @@ final class UnnotedGuesses {
                 : header.schema().keyColumns();
         boolean tookFiles = !table.ledger().takenIn().buckets().isEmpty()
                 || !table.ledger().runs().isEmpty();
+        boolean allNumbers = tookFiles && mayLackSome(table);
         return header.schema().columns().stream()
                 .filter(column -> noted.contains(column)
-                        || ((tookFiles || unnotedKey.contains(column)) && hasNumbers(column.type())))
+                        || ((allNumbers || unnotedKey.contains(column)) && hasNumbers(column.type())))
                 .toList();
     }
 

@@ -11,6 +11,7 @@ import io.tidemark.engine.cluster.server.Migrations;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.columns.InputProperties;
+import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.receipts.ReceiptArchiver;
 import io.tidemark.engine.receipts.TakenFiles;
@@ -29,6 +30,7 @@ import io.tidemark.timeline.log.WakeSchedule;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
@@ -71,6 +73,37 @@ class EarlierDataTest {
             assertThat(guesses(now, "keyed")).containsExactly("id");
             assertThat(guesses(now, "plain")).isEmpty();
             assertThat(guesses(now, "later")).isEmpty();
+        }
+    }
+
+    @Test
+    void aNoteThatADeclarationCalledCompleteIsDoubtedOnceIfTheTableIsOlderThanThatRelease() {
+        Map<String, String> declared = HeaderNote.GUESSED_COLUMNS.of("0,").plus(PathColumns.DECLARED, "1,2,3");
+        try (RunningServer old = earlier()) {
+            createEarlier(old, "keyed", List.of("id"), ORIGINAL);
+            record(old, "keyed", new TableAltered(null, declared, List.of(HeaderNote.EXPECTED_COLUMNS.name())));
+            createEarlier(old, "oldest", List.of(), ORIGINAL);
+            record(old, "oldest", TableAltered.noting(HeaderNote.IDS_DERIVED_FROM, 2L));
+            record(old, "oldest", new TableAltered(null, declared, List.of()));
+            create(old, "later", List.of("id"));
+            record(old, "later", voiding(ORIGINAL));
+            record(old, "later", new TableAltered(null, declared, List.of()));
+        }
+        try (RunningServer now = current(FeatureLevel.LEAST)) {
+            assertThat(guesses(now, "keyed")).containsExactlyInAnyOrder("id", "account");
+            assertThat(guesses(now, "oldest")).containsExactlyInAnyOrder("id", "account");
+            assertThat(guesses(now, "later")).isEmpty();
+            TableHeader keyed = now.server.table("keyed").header();
+            record(
+                    now,
+                    "keyed",
+                    new TableAltered(
+                            null,
+                            InputProperties.declaring(keyed, keyed.schema().keyColumns()),
+                            List.of()));
+        }
+        try (RunningServer next = current(FeatureLevel.LEAST)) {
+            assertThat(guesses(next, "keyed")).containsExactly("account");
         }
     }
 

@@ -20,6 +20,9 @@ public final class InputProperties {
     /** No column has this id. Among those of the guessed ones, it says that the numbers of Parquet files were counted too. */
     private static final String COMPLETE = "0";
 
+    /** Nor this one. It says that the note is not from release 0.5.0, which could call one complete that was not. */
+    private static final String CHECKED = "-1";
+
     private InputProperties() {}
 
     /** A table with no rows has none that a file could replace. Of one with no note, any column but the first may be an added one. */
@@ -89,6 +92,11 @@ public final class InputProperties {
         return guessedIds(table).contains(COMPLETE);
     }
 
+    /** Whether release 0.5.0 may have been the last to change its note. */
+    public static boolean hasUncheckedNote(TableHeader table) {
+        return !neverGuessed(table) && !guessedIds(table).contains(CHECKED);
+    }
+
     /** Whether its note is still the one that a table with declared types begins with. */
     public static boolean neverGuessed(TableHeader table) {
         return HeaderNote.GUESSED_COLUMNS.in(table).equals(Optional.of(COMPLETE));
@@ -115,7 +123,7 @@ public final class InputProperties {
     }
 
     public static TreePMap<String, String> guessing(Collection<Column> columns) {
-        return HeaderNote.GUESSED_COLUMNS.of(COMPLETE + "," + idsOf(columns.stream()));
+        return HeaderNote.GUESSED_COLUMNS.of(COMPLETE + "," + CHECKED + "," + idsOf(columns.stream()));
     }
 
     public static Map<String, String> declaring(TableHeader table, Collection<Column> declared) {
