@@ -17,4 +17,6 @@
 
 Expiring at the change of columns alone was the first idea. It passes the report's case, and misses the first two rows.
 
-**Test.** `FollowTest.aSnapshotOfAnotherDefaultIsNotAnsweredByTodaysIndex`.
+A read by `snapshot_id` just after an upgrade came before the follower's comparison, and still had the nulls. The table alone cannot show the loss, so below level 6 a server looks at the source before its first read of an earlier snapshot (`LostDefaults`). The table rises only once such snapshots have expired.
+
+**Tests.** `FollowUpgradeTest.aSnapshotWhoseDefaultWasLostUnnoticedIsRefusedBeforeTheFollowerSeesIt` and `FollowTest.aSnapshotOfAnotherDefaultIsNotAnsweredByTodaysIndex`.

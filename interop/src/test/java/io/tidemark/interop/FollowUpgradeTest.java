@@ -43,14 +43,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.rest.RESTCatalog;
@@ -60,6 +65,7 @@ import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -108,6 +114,60 @@ class FollowUpgradeTest {
             }
             assertThat(depots).containsExactly("LHR", "LHR");
             assertThat(server.table("parcels").snapshots().containsKey(first)).isEqualTo(kept);
+        });
+    }
+
+    @Test
+    void theSnapshotsOfARemovedFileThatMayBeMisboundExpire() throws IOException {
+        agreedLevel = FeatureLevel.LEAST;
+        followTwoFiles(" = 1", "JFK", (server, source) -> {
+            long misbound = source.currentSnapshot().snapshotId();
+            source.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+            server.source("parcels").catchUp();
+            assertThatThrownBy(() -> server.source("parcels").instantOf(misbound))
+                    .hasMessageContaining("0.3.0");
+
+            agreedLevel = FeatureLevel.NEWEST;
+            await().until(() -> server.table("parcels").header().level() == FeatureLevel.NEWEST);
+
+            assertThatThrownBy(() -> server.source("parcels").instantOf(misbound))
+                    .hasMessageContaining("expired");
+            assertThat(server.source("parcels")
+                            .instantOf(source.currentSnapshot().snapshotId()))
+                    .isPositive();
+        });
+    }
+
+    @Test
+    void aSnapshotWhoseDefaultWasLostUnnoticedIsRefusedBeforeTheFollowerSeesIt() throws IOException {
+        agreedLevel = FeatureLevel.LEAST;
+        followTwoFiles("", "LHR", (server, source) -> {
+            upgraded = false;
+            source.updateProperties().set(TableProperties.FORMAT_VERSION, "3").commit();
+            source.updateSchema()
+                    .addColumn("service", Types.StringType.get(), Expressions.lit("standard"))
+                    .commit();
+            source.newAppend().commit();
+            long defaulted = source.currentSnapshot().snapshotId();
+            server.source("parcels").catchUp();
+            TableOperations operations = ((HasTableOperations) source).operations();
+            Schema bare = new Schema(SCHEMA.findField(1), optional(2, "service", Types.StringType.get()));
+            operations.commit(
+                    operations.current(),
+                    TableMetadata.buildFrom(operations.current())
+                            .setCurrentSchema(bare, 2)
+                            .build());
+            source.newAppend().commit();
+            server.source("parcels").catchUp();
+            assertThat(server.table("parcels").snapshots().values()).anyMatch(kept -> kept.id() == defaulted);
+
+            upgraded = true;
+
+            assertThatThrownBy(() -> server.source("parcels").instantOf(defaulted))
+                    .hasMessageContaining("expired");
+            assertThat(server.source("parcels")
+                            .instantOf(source.currentSnapshot().snapshotId()))
+                    .isPositive();
         });
     }
 
@@ -191,7 +251,17 @@ class FollowUpgradeTest {
 
         @Override
         public SourceHead look(SourceName name) {
-            return sources.look(name);
+            return upgraded ? sources.look(name) : blindToEarlierColumns(sources.look(name));
+        }
+
+        private SourceHead blindToEarlierColumns(SourceHead head) {
+            return (SourceHead) Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {SourceHead.class}, (_, method, arguments) -> {
+                        Object result = method.getName().equals("schemaOfFollowed")
+                                ? Optional.empty()
+                                : method.invoke(head, arguments);
+                        return result instanceof SourceHead seen ? blindToEarlierColumns(seen) : result;
+                    });
         }
 
         @Override

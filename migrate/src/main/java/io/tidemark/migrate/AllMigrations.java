@@ -37,6 +37,7 @@ public final class AllMigrations implements Migrations {
         if (level == SEARCHED_LEVEL) {
             Term term = leadership.term();
             MisboundFiles.bindAgain(leadership);
+            LostDefaults.expire(leadership);
             StrayReceipts.moveToMainStore(term);
             new OldTimeUnits(term.node()).noteIfSound(term);
             new ForgottenOriginals(term.node(), term.state()).list(leadership.imports());
@@ -50,7 +51,7 @@ public final class AllMigrations implements Migrations {
 
     @Override
     public SourceDoubts doubts(Storage node, SourceDoubts.Means means) {
-        return new MisboundFiles(means, new InheritedDeletes(node.scheduler(), means));
+        return new MisboundFiles(means, new LostDefaults(means, new InheritedDeletes(node.scheduler(), means)));
     }
 
     @Override

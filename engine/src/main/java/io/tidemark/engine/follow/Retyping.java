@@ -9,10 +9,10 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** A change of a column's default, or one of its type that is no widening. Only a replacement makes one, and earlier values may not survive it. */
-final class Retyping {
+public final class Retyping {
     private Retyping() {}
 
-    static boolean between(Schema before, SourceHead now) {
+    public static boolean between(Schema before, SourceHead now) {
         if (before.equals(now.schema())) {
             return false;
         }
