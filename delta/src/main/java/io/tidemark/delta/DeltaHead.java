@@ -1,5 +1,6 @@
 package io.tidemark.delta;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.format.parquet.Binding;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A table's latest version in the engine's terms. A snapshot's id is its version. */
 final class DeltaHead implements SourceHead {
+
+    /** A note in a version's listing, which is recorded with its files. */
+    private static final String EXACT_PATHS = "exact";
 
     /** Delta's writers give a field this name in a file only if that is its physical one. */
     private static final Pattern OWN_NAME = Pattern.compile("col-[0-9a-f-]{36}|element|item|key|value");
@@ -225,7 +229,19 @@ final class DeltaHead implements SourceHead {
     }
 
     private SourceSnapshot describe(Commit commit) {
-        return commit.snapshot(times.notes());
+        Map<String, Integer> notes = new TreeMap<>(times.notes());
+        notes.put(EXACT_PATHS, 1);
+        return commit.snapshot(notes);
+    }
+
+    /** Below level 5, the removal of a path dropped the file of another spelling. No table shows whether it has been at such a level. */
+    static boolean isOfAnEarlierRelease(SourceSnapshot followed) {
+        return !DeltaJson.read(followed.listing(), JsonNode.class).has(EXACT_PATHS);
+    }
+
+    @Override
+    public boolean mayHaveDroppedFiles(SourceSnapshot followed) {
+        return isOfAnEarlierRelease(followed);
     }
 
     @Override

@@ -82,7 +82,8 @@ public final class DeltaSources implements Sources {
         return table.following() instanceof Following following
                 && following.source().delta()
                 && following.position() instanceof SourceSnapshot position
-                && new PartitionTimes(table.schema(), null, table).mayHaveBeenGuessed(position);
+                && (DeltaHead.isOfAnEarlierRelease(position)
+                        || new PartitionTimes(table.schema(), null, table).mayHaveBeenGuessed(position));
     }
 
     @Override

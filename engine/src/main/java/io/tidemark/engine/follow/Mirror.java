@@ -45,7 +45,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -103,9 +102,6 @@ final class Mirror {
     /** The ids of files that a comparison binds again, whatever the rules were. */
     private Set<Long> doubtedBindings = Set.of();
 
-    /** Whether the table has taken two spellings of a path for one, until it has been compared with a snapshot. */
-    private boolean confusedPaths;
-
     private String layoutOfFooters = "";
 
     /** The likely next round's changes, which are found during the one before. */
@@ -135,11 +131,10 @@ final class Mirror {
         SourceSnapshot position = Objects.requireNonNull(position());
         // What changed says nothing of files that have moved, or that are now read by other rules.
         boolean stale = position.id() != SourceSnapshot.NO_ID
-                && (confusedPaths || !(head.stillHas(position) && head.bindsAsAt(position)));
+                && (head.mayHaveDroppedFiles(position) || !(head.stillHas(position) && head.bindsAsAt(position)));
         List<Turn> pending = stale ? pendingFromPosition(head) : pendingAfter(head);
         if (stale || (outrun && !pending.isEmpty())) {
             resume(head, pending, Set.of());
-            confusedPaths = false;
         }
         int mostSteps = MOST_STEPS;
         while (!pending.isEmpty()) {
@@ -319,9 +314,7 @@ final class Mirror {
         TableState state = term.state();
         FilesByLocation held = new FilesByLocation(state.files(), FileQuery.without(FileTrait.REMOVED));
         Map<Long, Long> spellings = new TreeMap<>();
-        AtomicLong files = new AtomicLong();
         entriesOf(snapshot, layoutOf(exact)).reader().accept(entries -> {
-            files.addAndGet(dataFilesIn(entries));
             for (SourceFile file : entries) {
                 long earlier = exact.inexactSpellingOf(file);
                 if (file.holdsRows() && file.provenance().spelling() != earlier) {
@@ -335,7 +328,6 @@ final class Mirror {
             }
             state.requireListable(spellings.size());
         });
-        confusedPaths = files.get() != state.files().live().files();
         term.record(new PathsSpelled(spellings, exact.memory()));
     }
 
@@ -681,7 +673,11 @@ final class Mirror {
             throw room.refuse("follow a snapshot that has more files");
         }
         boolean again = position != null && position.id() == snapshot.id();
-        if (!rebound.isEmpty() || (otherRules && again && !removed.isEmpty())) {
+        boolean lackedFiles = position != null
+                && again
+                && head.mayHaveDroppedFiles(position)
+                && dataFilesIn(difference.added()) > dataFilesIn(removed);
+        if (!rebound.isEmpty() || lackedFiles || (otherRules && again && !removed.isEmpty())) {
             outdated.addAllFollowed();
         }
         try (RoundPin pin = new RoundPin(term, false)) {

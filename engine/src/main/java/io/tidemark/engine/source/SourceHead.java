@@ -169,6 +169,11 @@ public interface SourceHead {
         return false;
     }
 
+    /** Whether an earlier release may have dropped files of that snapshot. A comparison with any snapshot ends that. */
+    default boolean mayHaveDroppedFiles(SourceSnapshot followed) {
+        return false;
+    }
+
     /** The ids of the columns that some files get from their partition, even if they hold them. */
     default Set<Integer> columnsInPartitions() {
         return Set.of();
