@@ -1,6 +1,6 @@
 # The journal
 
-`decisions/` has one entry for each design decision, with the options that lost and their numbers. `bugs/` has the bugs, how they were found and what was wrong. `models/` has [models of protocols](decisions/the-next-log.md). `runs/` has the output of benchmarks, such as [what the fixes for lost data cost](runs/what-the-fixes-for-lost-data-cost.md), [those for crashes](runs/what-the-fixes-for-crashes-cost.md), [what drafts of slots cost](runs/what-drafts-of-slots-cost.md), [what the whole round cost](runs/what-the-round-of-fixes-cost.md) and [commit p99 in six set-ups](runs/commit-p99-in-six-set-ups.md).
+`decisions/` has one entry for each design decision, with the options that lost and their numbers. `bugs/` has the bugs, how they were found and what was wrong. `models/` has [models of protocols](decisions/the-next-log.md). `runs/` has the output of benchmarks, such as [what the fixes for lost data cost](runs/what-the-fixes-for-lost-data-cost.md), [those for crashes](runs/what-the-fixes-for-crashes-cost.md), [what drafts of slots cost](runs/what-drafts-of-slots-cost.md), [what the whole round cost](runs/what-the-round-of-fixes-cost.md), [what the refusals cost](runs/what-the-refusals-cost.md), [faults after them](runs/faults-after-the-refusals.md), [attempts to break them](runs/trying-to-break-the-refusals.md) and [commit p99 in six set-ups](runs/commit-p99-in-six-set-ups.md).
 An entry tells of its own time, and [the manual](../README.md#documentation) of today. The subjects below are model-labelled.
 
 - [Building an index](#building-an-index)
@@ -502,6 +502,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [fastparquet's values were cut at a slash](bugs/fastparquet-values-were-cut-at-a-slash.md)
 - [Files of a first commit wiped each other](bugs/files-of-a-first-commit-wiped-each-other.md)
 - [JSON dropped an entry of a map](bugs/json-dropped-an-entry-of-a-map.md)
+- [Links and named files passed the checks of paths](bugs/links-and-named-files-passed-the-checks-of-paths.md)
 - [Nanoseconds mixed with milliseconds inside structs and with no statistics](bugs/nanoseconds-mixed-inside-structs-and-with-no-statistics.md)
 - [Nanoseconds mixed with milliseconds in a declared column](bugs/nanoseconds-mixed-with-milliseconds-in-a-declared-column.md)
 - [Old imports and appended files escaped the guards](bugs/old-imports-escaped-the-guards.md)
@@ -839,8 +840,9 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Benchmarks that check every answer](decisions/benchmarks-that-check.md)
 - [Assumptions checked against specifications](decisions/checked-against-specifications.md)
 - [Checks that the fixes changed](decisions/checks-that-the-fixes-changed.md)
-- [Promises and tests that gave way](decisions/promises-and-tests-that-gave-way.md)
 - [Faults of other systems](decisions/faults-of-other-systems.md)
+- [Scripts that were ported or adapted](decisions/ported-scripts.md)
+- [Promises and tests that gave way](decisions/promises-and-tests-that-gave-way.md)
 - [Seams for the list of files and for index terms](decisions/seams-for-files-and-terms.md)
 - [Simulating the real code](decisions/simulating-the-real-code.md)
 - [Stacking the engine's packages](decisions/stacking-the-engine.md)
