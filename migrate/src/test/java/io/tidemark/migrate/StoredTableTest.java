@@ -262,17 +262,30 @@ class StoredTableTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"format-1, 1", "format-1, 2", "format-6, 0", "format-6, 1", "format-6, 2", "format-8, 1"})
-    void aCrashInTheMigrationLeavesTheRestToTheNextServer(String format, int puts) throws IOException {
+    @CsvSource({
+        "format-1, 1, false",
+        "format-1, 2, true",
+        "format-6, 0, false",
+        "format-6, 1, false",
+        "format-6, 2, true",
+        "format-8, 1, false"
+    })
+    void aCrashInTheMigrationLeavesTheRestToTheNextServer(String format, int puts, boolean enoughToServe)
+            throws IOException {
         Properties facts = load(format, location -> true);
         leave(new Rested(null));
         DyingStore dying = new DyingStore(store, puts);
+        CompletableFuture<TableState> read;
         try (RunningServer first =
                 new RunningServer(new ConcurrentHashMap<>(), URL, dying, new AllMigrations(), FeatureLevel.NEWEST)) {
-            CompletableFuture<?> read = scheduler.fork(() -> first.server.table(TABLE));
+            read = scheduler.fork(() -> first.server.table(TABLE));
             await().until(dying::isDead);
-            assertThat(read.state()).isNotEqualTo(Future.State.SUCCESS);
+            if (enoughToServe) {
+                assertMigrated(scheduler.await(read));
+            }
         }
+        await().until(read::isDone);
+        assertThat(read.state()).isEqualTo(enoughToServe ? Future.State.SUCCESS : Future.State.FAILED);
         start();
 
         assertMigrated(server.table(TABLE));
