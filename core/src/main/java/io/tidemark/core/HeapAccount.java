@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
  * The tree of accounts into which the {@link Heap} is divided. What is held of one is also held of all above it. Children may
  * add up to more than their parent, so that each can be large while the others are idle.
  *
- * <p>So that no wait goes in a circle, work takes its {@linkplain HeapGate turns} in this order: {@link #CHECKED_FOOTERS},
- * {@link #BULK}, {@link #TAIL_HITS}, {@link #DECODED_FOOTERS}.
+ * <p>So that no wait goes in a circle, work takes its {@linkplain HeapGate turns} in this order: {@link #SOURCE_CHANGES},
+ * {@link #CHECKED_FOOTERS}, {@link #BULK}, {@link #TAIL_HITS}, {@link #DECODED_FOOTERS}.
  */
 public enum HeapAccount {
     ALL(null, 16),
@@ -20,6 +20,8 @@ public enum HeapAccount {
     PARTS(ALL, 4),
     /** The footers of commits' parts, which must not wait behind an import whose store hangs. */
     OWN_FOOTERS(ALL, 0.5),
+    /** The delete files of a source's commits, while they are read. */
+    SOURCE_CHANGES(ALL, 1),
     /** Footers that are kept while their files' pages are read. */
     CHECKED_FOOTERS(ALL, 2),
     /** Large pieces of work whose need is known, such as the copy of a file. */

@@ -1,0 +1,165 @@
+package io.tidemark.engine.follow;
+
+import io.tidemark.core.CacheKey;
+import io.tidemark.core.HeapAccount;
+import io.tidemark.core.HeapGate;
+import io.tidemark.core.Origin;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
+import io.tidemark.engine.source.Difference;
+import io.tidemark.engine.source.SourceFile;
+import io.tidemark.engine.source.SourceReader;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.TakeIn;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.tail.KeySetBuilder;
+import io.tidemark.timeline.state.SourceSnapshot;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Reads the {@link Evidence} of a step on this node, with no task. After the lists of files it takes one round of requests. The
+ * node's cache keeps the outcome, so its reads and its follower read each commit once.
+ *
+ * @param layout and {@code schema} are those of the source's head
+ * @param onNewFile is told of each added data file as soon as its footer is read, with a store that has the bytes read so far
+ */
+record EvidenceReader(NodeContext node, String layout, Schema schema, BiConsumer<Storage, ParquetSource> onNewFile) {
+    private static final int MOST_ENTRIES = 20_000;
+    /** A key set that is being made, with its copy. */
+    private static final long BYTES_PER_DELETED_KEY = 128;
+    /** So many of the largest steps can be read at once. */
+    private static final int STEPS_IN_THE_ACCOUNT = 2;
+
+    /** A listing names lists of files that never change, and so the files as they were then. */
+    private record Step(String from, String to) implements Origin {
+        @Override
+        public long heapBytes() {
+            return from.length() + to.length();
+        }
+    }
+
+    private record Key(Step origin, long fromId, long toId, String layout, Schema schema) implements CacheKey {}
+
+    private static final class TooLarge extends RuntimeException {
+        TooLarge() {
+            super(null, null, false, false);
+        }
+    }
+
+    EvidenceReader(NodeContext node, String layout, Schema schema) {
+        this(node, layout, schema, (_, _) -> {});
+    }
+
+    /** Empty if the source cannot tell what changed, or if that is too much for one node's memory. */
+    Optional<Evidence> read(SourceSnapshot from, SourceSnapshot to) {
+        return node.cache()
+                .get(
+                        new Key(new Step(from.listing(), to.listing()), from.id(), to.id(), layout, schema),
+                        () -> readerOn(node).changes(from, to, MOST_ENTRIES).flatMap(this::readIfItFits),
+                        found ->
+                                layout.length() + found.map(Evidence::heapBytes).orElse(0L));
+    }
+
+    private Optional<Evidence> readIfItFits(Difference difference) {
+        List<SourceFile> files = Stream.concat(
+                        difference.added().stream(),
+                        Stream.concat(difference.removed().stream(), difference.standing().stream())
+                                .filter(SourceFile::deletesByPosition))
+                .toList();
+        long mostBytes = node.scheduler().heap().sizeOf(HeapAccount.SOURCE_CHANGES) / STEPS_IN_THE_ACCOUNT;
+        long likelyBytes = files.stream()
+                .filter(file -> !file.holdsRows())
+                .mapToLong(file -> file.deletesByPosition()
+                        ? Math.clamp(file.rows(), 0, mostBytes)
+                        : BYTES_PER_DELETED_KEY * Math.clamp(file.rows(), 0, mostBytes))
+                .sum();
+        try {
+            return likelyBytes > mostBytes
+                    ? Optional.empty()
+                    : Optional.of(HeapGate.during(
+                            node.scheduler(),
+                            node.scheduler().heap().claim(HeapAccount.SOURCE_CHANGES),
+                            likelyBytes,
+                            () -> new Reading(difference, mostBytes).of(files)));
+        } catch (TooLarge _) {
+            return Optional.empty();
+        }
+    }
+
+    private SourceReader readerOn(NodeContext view) {
+        return node.sources().reader(layout, view.store(), node.scheduler(), node.cache());
+    }
+
+    private final class Reading {
+        private final Difference difference;
+        private final NodeContext ofData = node.during(TakeIn.of(node.store()));
+        private final NodeContext ofDeletes;
+        private final SourceReader data = readerOn(ofData);
+        private final SourceReader deletes;
+        private final Map<SourceFile.Key, ParquetSource> footers = new ConcurrentHashMap<>();
+        private final Map<SourceFile.Key, Evidence.KeySet> keySets = new ConcurrentHashMap<>();
+        private final Map<SourceFile.Key, Map<String, RoaringBitmap>> positions = new ConcurrentHashMap<>();
+        /** A writer's count of rows is only a guess. */
+        private final AtomicLong bytesLeft;
+
+        Reading(Difference difference, long mostBytes) {
+            this.difference = difference;
+            this.bytesLeft = new AtomicLong(mostBytes);
+            this.ofDeletes = SmallDeleteFiles.keptBy(
+                    node,
+                    Stream.of(difference.added(), difference.removed(), difference.standing())
+                            .flatMap(List::stream)
+                            .filter(file -> !file.holdsRows()));
+            this.deletes = readerOn(ofDeletes);
+        }
+
+        Evidence of(List<SourceFile> files) {
+            node.scheduler().map(files, SourceTask.parallelReads(node), this::read);
+            return new Evidence(difference, footers, keySets, positions);
+        }
+
+        private SourceFile read(SourceFile file) {
+            if (file.holdsRows()) {
+                ParquetSource footer = data.inspect(file, schema);
+                footers.put(file.key(), footer);
+                onNewFile.accept(ofData, footer);
+            } else if (file.deletesByPosition()) {
+                Map<String, RoaringBitmap> byName = deletes.positions(file);
+                spend(Evidence.bytesOf(byName));
+                positions.put(file.key(), byName);
+            } else {
+                keySets.put(file.key(), keysOf(file));
+            }
+            return file;
+        }
+
+        private Evidence.KeySet keysOf(SourceFile file) {
+            List<Column> columns = deletes.columns(file.equalityIds());
+            KeySetBuilder keys = new KeySetBuilder();
+            ofDeletes
+                    .parquet()
+                    .open(deletes.inspect(file, new Schema(columns, List.of())))
+                    .readKeys(columns, batch -> {
+                        spend(Math.max(
+                                BYTES_PER_DELETED_KEY * batch.count(),
+                                2L * (batch.offsets()[batch.count()] - batch.offsets()[0])));
+                        keys.addDeleted(batch);
+                    });
+            return new Evidence.KeySet(columns, keys.finish(), keys.count(), keys.digested());
+        }
+
+        private void spend(long bytes) {
+            if (bytesLeft.addAndGet(-bytes) < 0) {
+                throw new TooLarge();
+            }
+        }
+    }
+}
