@@ -30,6 +30,7 @@ import io.tidemark.iceberg.follow.IcebergSources;
 import io.tidemark.iceberg.transfer.ImportRequest;
 import io.tidemark.iceberg.transfer.Importer;
 import io.tidemark.interop.source.RestCatalogServer;
+import io.tidemark.store.Capabilities;
 import io.tidemark.store.FolderStore;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.ObjectInfo;
@@ -460,8 +461,8 @@ class BudgetTest {
         }
 
         @Override
-        public boolean keepsChecksums(String location) {
-            return location.contains(ON_S3);
+        public Capabilities capabilitiesOf(String location) {
+            return location.contains(ON_S3) ? Capabilities.AWS : Capabilities.MEMORY;
         }
 
         @Override

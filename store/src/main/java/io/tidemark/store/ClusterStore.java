@@ -329,21 +329,13 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
-    public Optional<String> endpointOf(String location) {
-        return plain(holder(location)) instanceof S3Store s3 ? s3.endpointOf(location) : Optional.of(FOLDERS);
+    public Capabilities capabilitiesOf(String location) {
+        return Locations.isUri(location)
+                ? imports.capabilitiesOf(location)
+                : holder(location).capabilitiesOf(location);
     }
 
     /** A folder below {@code tables/} is in every data store, and gets the URI that it has in the main one. */
-    @Override
-    public boolean keepsChecksums(String location) {
-        return Locations.isS3Uri(uriOf(location));
-    }
-
-    @Override
-    public boolean locksNames(String location) {
-        return holder(location).locksNames(location);
-    }
-
     @Override
     public String uriOf(String location) {
         if (Locations.isUri(location)) {

@@ -261,6 +261,11 @@ public final class FolderStore implements ObjectStore {
     }
 
     @Override
+    public Capabilities capabilitiesOf(String location) {
+        return Capabilities.FOLDER;
+    }
+
+    @Override
     public String uriOf(String location) {
         if (Locations.isUri(location)) {
             return location;

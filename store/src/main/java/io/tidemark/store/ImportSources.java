@@ -19,6 +19,7 @@ final class ImportSources implements AutoCloseable {
     private final Map<String, Source> clusterBuckets = new HashMap<>();
     private final @Nullable Source main;
     private @Nullable Source fromEnvironment;
+    private @Nullable Capabilities ofTheEnvironment;
 
     ImportSources(StoreConfig config, Function<URI, ObjectStore> stores) {
         Source mainSource = null;
@@ -37,6 +38,22 @@ final class ImportSources implements AutoCloseable {
         return Locations.isFileUri(uri)
                 ? fileSystem
                 : sourceOf(S3Address.ofFile(uri).bucket()).store();
+    }
+
+    /** Opens no store, since a catalog may have its own way to that file. */
+    Capabilities capabilitiesOf(String uri) {
+        if (Locations.isFileUri(uri)) {
+            return Capabilities.FOLDER;
+        }
+        Source source = clusterBuckets.getOrDefault(S3Address.ofFile(uri).bucket(), main);
+        return source != null ? source.store().capabilitiesOf(uri) : ofTheEnvironment();
+    }
+
+    private synchronized Capabilities ofTheEnvironment() {
+        if (ofTheEnvironment == null) {
+            ofTheEnvironment = S3Endpoint.of(null).capabilities();
+        }
+        return ofTheEnvironment;
     }
 
     /** Drops an address's endpoint, which must be the one that its files would be read from anyway. */

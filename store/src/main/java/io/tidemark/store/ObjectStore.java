@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * that does so may still land, even much later.
  */
 public interface ObjectStore extends AutoCloseable {
-    /** The {@linkplain #endpointOf endpoint} of all folders. */
-    String FOLDERS = "";
-
     byte[] get(String location);
 
     /** Fills part of {@code target}. Throws {@link DamagedObjectException} if the object is shorter or has another ETag. */
@@ -78,9 +75,8 @@ public interface ObjectStore extends AutoCloseable {
         return Optional.of("");
     }
 
-    /** Names the machine in whose queue a location's requests wait. Empty for a store that has none, as on AWS. */
-    default Optional<String> endpointOf(String location) {
-        return Optional.empty();
+    default Capabilities capabilitiesOf(String location) {
+        return Capabilities.MEMORY;
     }
 
     /** Asks once for an object that is absent, to see how long the store takes. */
@@ -90,16 +86,6 @@ public interface ObjectStore extends AutoCloseable {
         } catch (MissingObjectException expected) {
             // That is the answer.
         }
-    }
-
-    /** Whether the object's store would itself notice a flipped bit in it, as S3 does and a folder does not. */
-    default boolean keepsChecksums(String location) {
-        return false;
-    }
-
-    /** Whether a put-if-absent that has stalled on its way holds up all other requests for that name, as on MinIO. */
-    default boolean locksNames(String location) {
-        return false;
     }
 
     default StoreHealth health() {

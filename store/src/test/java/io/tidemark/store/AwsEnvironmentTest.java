@@ -45,8 +45,8 @@ class AwsEnvironmentTest {
         public static void main(String[] arguments) {
             try (ObjectStore store = Stores.openPlain(URI.create("s3://bucket"))) {
                 System.out.println(new String(store.get("key"), StandardCharsets.UTF_8));
-                System.out.println(
-                        "at " + StorePlace.fullAddressOf(URI.create("s3://bucket")) + " on " + store.endpointOf("key"));
+                System.out.println("at " + StorePlace.fullAddressOf(URI.create("s3://bucket")) + " on "
+                        + store.capabilitiesOf("key").queue());
             }
         }
     }

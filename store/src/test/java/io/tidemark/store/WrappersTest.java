@@ -40,8 +40,8 @@ class WrappersTest extends StoreContract {
         ObjectStore hedged = new HedgedStore(
                 new ForwardingStore(objects) {
                     @Override
-                    public boolean locksNames(String location) {
-                        return true;
+                    public Capabilities capabilitiesOf(String location) {
+                        return Capabilities.MEMORY.lockingNames();
                     }
 
                     @Override

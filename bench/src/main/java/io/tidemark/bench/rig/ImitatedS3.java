@@ -42,7 +42,8 @@ public final class ImitatedS3 implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopMinio));
         this.lake = Stores.openPlain(minio.createBucket(LAKE));
         this.pieced = new PiecedObjects(LAKE, lake);
-        this.gateway = new S3Gateway(minio.endpoint(), pieced, scheduler);
+        this.gateway = new S3Gateway(
+                minio.endpoint(), pieced, new S3Gateway.Manner(options.awsPath, options.putAndListMillis), scheduler);
     }
 
     /** With no delay, and not counted. An object that is in pieces shows only its own here. */

@@ -47,6 +47,16 @@ public final class RigOptions {
     @Option(names = "--store-delay", description = "Add 30 ms (p99 150 ms) to each store request, as on S3.")
     boolean storeDelay;
 
+    @Option(
+            names = "--aws-path",
+            description = "Behind the gateway, run the code that AWS gets. Default: a self-hosted store's.")
+    boolean awsPath;
+
+    @Option(
+            names = "--put-and-list-millis",
+            description = "The gateway's median delay of puts and listings. Default: ${DEFAULT-VALUE}, as for reads.")
+    int putAndListMillis = 30;
+
     @Option(names = "--cpus", description = "The CPUs of servers and workers, such as 0-7.")
     @Nullable
     String cpus;

@@ -3,6 +3,7 @@ package io.tidemark.bench.rig;
 import dev.failsafe.RateLimiter;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.store.s3.ServiceKind;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -60,7 +61,11 @@ final class S3Gateway implements AutoCloseable {
     /** S3 splits its keys as it sees fit. Here each folder is a prefix. */
     private record Prefix(String folder, boolean reading, int readsPerSecond) {}
 
+    /** @param asAws tells nodes to take the path that they take on AWS */
+    record Manner(boolean asAws, int putAndListMillis) {}
+
     private final HttpHost minio;
+    private final Manner manner;
     private final PiecedObjects pieced;
     private final Scheduler scheduler;
     private final Server jetty = new Server(new QueuedThreadPool(MOST_REQUESTS));
@@ -81,7 +86,8 @@ final class S3Gateway implements AutoCloseable {
     private final Map<String, Requests> requestsByPath = new ConcurrentHashMap<>();
     private volatile ToIntFunction<String> readsPerSecond = _ -> Integer.MAX_VALUE;
 
-    S3Gateway(URI minio, PiecedObjects pieced, Scheduler scheduler) {
+    S3Gateway(URI minio, PiecedObjects pieced, Manner manner, Scheduler scheduler) {
+        this.manner = manner;
         this.minio = HttpHost.create(minio);
         this.pieced = pieced;
         this.scheduler = scheduler;
@@ -141,8 +147,14 @@ final class S3Gateway implements AutoCloseable {
                 request.getMethod().equals("GET") || request.getMethod().equals("HEAD");
         boolean admitted =
                 admits(new Prefix(name.substring(0, name.lastIndexOf('/')), reading, readsPerSecond.applyAsInt(name)));
-        scheduler.sleep(Duration.ofNanos(
-                (long) (MEDIAN_NANOS * Math.exp(SIGMA * scheduler.random().nextGaussian()))));
+        // Slow puts and listings are later by a constant, so that their tail does not grow with it.
+        double extraNanos = reading && listed == null ? 0 : manner.putAndListMillis() * 1e6 - MEDIAN_NANOS;
+        scheduler.sleep(Duration.ofNanos((long) Math.max(
+                0,
+                extraNanos + MEDIAN_NANOS * Math.exp(SIGMA * scheduler.random().nextGaussian()))));
+        if (manner.asAws()) {
+            response.getHeaders().put(ServiceKind.IMITATES_AWS, "true");
+        }
         CountingOutputStream body = new CountingOutputStream(Content.Sink.asOutputStream(response));
         try {
             if (!admitted) {

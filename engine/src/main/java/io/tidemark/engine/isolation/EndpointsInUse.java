@@ -54,8 +54,9 @@ final class EndpointsInUse {
 
     private Map<String, Use> usesOf(Waiter waiter, Stream<String> absent) {
         Map<String, Use> uses = new TreeMap<>();
-        absent.forEach(location ->
-                store.endpointOf(location).ifPresent(name -> uses.putIfAbsent(name, new Use(waiter, location))));
+        absent.forEach(location -> store.capabilitiesOf(location)
+                .queue()
+                .ifPresent(name -> uses.putIfAbsent(name, new Use(waiter, location))));
         return uses;
     }
 }

@@ -38,7 +38,8 @@ public final class LimitedStore extends ForwardingStore {
 
     @Override
     protected ObjectStore holder(String location) {
-        return inner.endpointOf(location)
+        return inner.capabilitiesOf(location)
+                .queue()
                 .<ObjectStore>flatMap(endpoint ->
                         limits.at(endpoint).map(limit -> new Limited(limit, WorkerLimits.isDisk(inner, endpoint))))
                 .orElse(inner);
@@ -47,7 +48,8 @@ public final class LimitedStore extends ForwardingStore {
     @Override
     public void delete(List<String> locations) {
         locations.stream()
-                .collect(Collectors.groupingBy(inner::endpointOf, LinkedHashMap::new, Collectors.toList()))
+                .collect(Collectors.groupingBy(
+                        location -> inner.capabilitiesOf(location).queue(), LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .forEach(together -> holder(together.getFirst()).delete(together));
     }

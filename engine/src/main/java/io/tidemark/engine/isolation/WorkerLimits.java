@@ -1,6 +1,7 @@
 package io.tidemark.engine.isolation;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.store.Capabilities;
 import io.tidemark.store.ObjectStore;
 import java.time.Duration;
 import java.util.HashMap;
@@ -30,7 +31,7 @@ public final class WorkerLimits {
 
     /** A ping would not show its queue, which only writes wait in. */
     static boolean isDisk(ObjectStore store, String endpoint) {
-        return endpoint.equals(ObjectStore.FOLDERS) && store.distance().near();
+        return endpoint.equals(Capabilities.FOLDERS) && store.distance().near();
     }
 
     /** The least of the limits, or zero while none applies. */

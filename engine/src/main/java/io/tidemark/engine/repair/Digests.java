@@ -118,8 +118,10 @@ public final class Digests {
                 .files()
                 .with(FileTrait.IN_LAKE_ON_S3)
                 .limit(1)
-                .anyMatch(
-                        file -> term.node().store().keepsChecksums(file.source().location()));
+                .anyMatch(file -> term.node()
+                        .store()
+                        .capabilitiesOf(file.source().location())
+                        .keepsChecksums());
         return (guardedOnS3 ? FileQuery.without(FileTrait.IN_LAKE_ON_S3) : FileQuery.ANY)
                 .and(FileQuery.with(FileTrait.NOT_SUMMED));
     }
@@ -129,7 +131,7 @@ public final class Digests {
         return ((lacksDigest(file) && source.blockSums() == null) || Summing.lacksSums(source))
                 && !file.removed()
                 && !changed.contains(file.id())
-                && !term.node().store().keepsChecksums(source.location());
+                && !term.node().store().capabilitiesOf(source.location()).keepsChecksums();
     }
 
     private boolean leaveToCompaction(DataFile file) {

@@ -18,6 +18,7 @@ import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
+import io.tidemark.store.Capabilities;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectEnd;
@@ -168,8 +169,8 @@ class FooterStepsTest {
         }
 
         @Override
-        public boolean keepsChecksums(String location) {
-            return true;
+        public Capabilities capabilitiesOf(String location) {
+            return Capabilities.AWS;
         }
     }
 }

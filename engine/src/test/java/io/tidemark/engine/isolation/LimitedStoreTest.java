@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.task.Lane;
+import io.tidemark.store.Capabilities;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Upload;
@@ -13,7 +14,6 @@ import io.tidemark.store.wrapper.ForwardingStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -38,8 +38,8 @@ class LimitedStoreTest {
         }
 
         @Override
-        public Optional<String> endpointOf(String location) {
-            return Optional.of(location.substring(0, location.indexOf('/')));
+        public Capabilities capabilitiesOf(String location) {
+            return Capabilities.selfHosted(location.substring(0, location.indexOf('/')));
         }
     };
     private final SteppingClock clock = new SteppingClock();

@@ -3,13 +3,13 @@ package io.tidemark.engine.isolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.engine.task.Lane;
+import io.tidemark.store.Capabilities;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -96,12 +96,12 @@ class YieldingSchedulerTest {
         standstill.set("a", Duration.ofMillis(100));
         ObjectStore folder = new ForwardingStore(new MemoryStore()) {
             @Override
-            public Optional<String> endpointOf(String location) {
-                return Optional.of(FOLDERS);
+            public Capabilities capabilitiesOf(String location) {
+                return Capabilities.FOLDER;
             }
         };
         WorkerLimits limits = new WorkerLimits(clock, folder, 1);
-        limits.heed("a", Map.of(ObjectStore.FOLDERS, new Room(0, 0, false)));
+        limits.heed("a", Map.of(Capabilities.FOLDERS, new Room(0, 0, false)));
         new LimitedStore(folder, standstill, limits, Lane.BUILD, () -> false).stat("x");
         assertThat(clock.seconds()).isEqualTo(0.1);
 

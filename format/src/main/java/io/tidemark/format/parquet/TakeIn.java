@@ -122,7 +122,7 @@ public final class TakeIn extends ForwardingStore {
     void noteFooter(Inspection file) {
         int length = file.source().footerLength();
         likelyFooterBytes = Math.min(Trailer.MOST_FIRST_READ_BYTES, Math.max(likelyFooterBytes, length + length / 4));
-        if (packing && keepsChecksums(file.source().location())) {
+        if (packing && capabilitiesOf(file.source().location()).keepsChecksums()) {
             unpacked.put(file.source().location(), FooterPacks.entryOf(file));
         }
     }

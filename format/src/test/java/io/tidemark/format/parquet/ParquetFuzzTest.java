@@ -20,6 +20,7 @@ import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.store.Capabilities;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.ForwardingStore;
@@ -607,8 +608,8 @@ class ParquetFuzzTest {
     private ParquetFiles cold() {
         ForwardingStore likeS3 = new ForwardingStore(store) {
             @Override
-            public boolean keepsChecksums(String location) {
-                return true;
+            public Capabilities capabilitiesOf(String location) {
+                return Capabilities.AWS;
             }
         };
         return new ParquetFiles(likeS3, Fuzz.INLINE, Fuzz.emptyCache());

@@ -8,6 +8,7 @@ import io.tidemark.simulation.world.InlineScheduler;
 import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.simulation.world.World;
+import io.tidemark.store.Capabilities;
 import io.tidemark.store.ClusterStore;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
@@ -181,8 +182,10 @@ public final class FurtherStores {
 
         /** A store that locks names stands for MinIO, which has a host of its own. */
         @Override
-        public Optional<String> endpointOf(String location) {
-            return Optional.of(address.getHost()).filter(_ -> all.locksNames(location));
+        public Capabilities capabilitiesOf(String location) {
+            return all.capabilitiesOf(location).locksNames()
+                    ? Capabilities.selfHosted(address.getHost()).lockingNames()
+                    : Capabilities.AWS;
         }
 
         @Override

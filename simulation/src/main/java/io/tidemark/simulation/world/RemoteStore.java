@@ -3,6 +3,7 @@ package io.tidemark.simulation.world;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.Capabilities;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
@@ -73,8 +74,8 @@ public final class RemoteStore implements ObjectStore {
     }
 
     @Override
-    public boolean locksNames(String location) {
-        return faults.storeLocksNames();
+    public Capabilities capabilitiesOf(String location) {
+        return faults.storeLocksNames() ? Capabilities.MEMORY.lockingNames() : Capabilities.MEMORY;
     }
 
     @Override

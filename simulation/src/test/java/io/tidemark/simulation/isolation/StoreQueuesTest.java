@@ -11,6 +11,7 @@ import io.tidemark.engine.task.Lane;
 import io.tidemark.simulation.world.Faults;
 import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.World;
+import io.tidemark.store.Capabilities;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
@@ -71,10 +72,11 @@ class StoreQueuesTest {
 
     private final ObjectStore stores = new ForwardingStore(new MemoryStore()) {
         @Override
-        public Optional<String> endpointOf(String location) {
+        public Capabilities capabilitiesOf(String location) {
             return location.startsWith("s3://aws")
-                    ? Optional.empty()
-                    : Optional.of(location.startsWith("s3:") || location.contains("/work/") ? "other" : "own");
+                    ? Capabilities.AWS
+                    : Capabilities.selfHosted(
+                            location.startsWith("s3:") || location.contains("/work/") ? "other" : "own");
         }
 
         @Override
@@ -96,7 +98,7 @@ class StoreQueuesTest {
         }
 
         private Model modelOf(String location) {
-            return endpointOf(location).equals(Optional.of("own")) ? own : other;
+            return capabilitiesOf(location).queue().equals(Optional.of("own")) ? own : other;
         }
     };
 

@@ -197,13 +197,10 @@ public final class ClusterHealth implements StoreHealth {
                 .ifPresent(member -> WatchedStore.requireClaim(member.store));
     }
 
-    /** On AWS a bucket's name is its identity. */
     @Override
     public boolean mayBeSwapped(String location) {
         return !Locations.isUri(location)
-                && holder.apply(location) instanceof WatchedStore store
-                && store.isBucket()
-                && store.endpointOf(location).isPresent();
+                && holder.apply(location).capabilitiesOf(location).mayBeSwapped();
     }
 
     @Override
@@ -212,10 +209,9 @@ public final class ClusterHealth implements StoreHealth {
                 || holder.apply("log/").stat(WatchedStore.CLAIM).isPresent();
     }
 
-    /** A folder looks after that itself. */
     @Override
     public boolean logsMayBeBlank() {
-        return holder.apply("log/") instanceof WatchedStore logs && logs.isBucket();
+        return holder.apply("log/").capabilitiesOf("log/").mayBeBlank();
     }
 
     @Override

@@ -52,7 +52,6 @@ public final class WatchedStore extends ForwardingStore {
     private final Silence logSilence;
 
     private final boolean doubtsAbsence;
-    private final boolean bucket;
     private volatile @Nullable Runnable unpassedCheck;
     private volatile boolean retired;
 
@@ -65,7 +64,6 @@ public final class WatchedStore extends ForwardingStore {
     public WatchedStore(ObjectStore inner, Scheduler scheduler, @Nullable Runnable check, boolean doubtsAbsence) {
         super(inner);
         this.doubtsAbsence = doubtsAbsence;
-        this.bucket = Locations.isS3Uri(inner.uriOf(""));
         this.scheduler = scheduler;
         this.reads = new Outstanding(scheduler);
         this.writes = new Outstanding(scheduler);
@@ -94,10 +92,6 @@ public final class WatchedStore extends ForwardingStore {
 
     public boolean isRetired() {
         return retired;
-    }
-
-    boolean isBucket() {
-        return bucket;
     }
 
     Optional<Presence> presence() {

@@ -36,7 +36,7 @@ final class S3Clients {
 
     private S3Clients() {}
 
-    static S3Client create(S3Address place, S3Endpoint endpoint, Consumer<S3ClientBuilder> identity) {
+    static S3Client create(S3Address place, S3Endpoint endpoint, ServiceKind kind, Consumer<S3ClientBuilder> identity) {
         CompletableFuture<S3Client> built = new CompletableFuture<>();
         S3ClientBuilder builder = S3Client.builder()
                 .region(region(endpoint))
@@ -54,6 +54,7 @@ final class S3Clients {
                             .retryStrategy(retries())
                             .addExecutionInterceptor(new DropRefusedConnection())
                             .addExecutionInterceptor(new Refusals())
+                            .addExecutionInterceptor(kind)
                             .addExecutionInterceptor(new CheckReplies());
                     Optional.ofNullable(place.encryption()).ifPresent(configuration::addExecutionInterceptor);
                 });

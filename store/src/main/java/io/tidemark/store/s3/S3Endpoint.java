@@ -1,5 +1,6 @@
 package io.tidemark.store.s3;
 
+import io.tidemark.store.Capabilities;
 import java.net.URI;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -39,9 +40,13 @@ public record S3Endpoint(@Nullable URI uri) {
                                 .orElse(null));
     }
 
-    /** Only there a bucket's name is its identity. */
     public boolean isAws() {
         return uri == null || OF_AWS.matcher(String.valueOf(uri.getHost())).matches();
+    }
+
+    /** As far as its name tells. */
+    public Capabilities capabilities() {
+        return uri == null || isAws() ? Capabilities.AWS : Capabilities.selfHosted(uri.getHost());
     }
 
     /** The very call of the SDK's own client, which reads system properties, the profile and its services section. */

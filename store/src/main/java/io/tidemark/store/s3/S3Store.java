@@ -2,6 +2,7 @@ package io.tidemark.store.s3;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Loopback;
+import io.tidemark.store.Capabilities;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectEnd;
 import io.tidemark.store.ObjectInfo;
@@ -22,10 +23,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
@@ -47,16 +46,12 @@ public final class S3Store implements ObjectStore {
     /** A store may say nothing while it copies, and a request times out after 20 s of silence. */
     private static final long LARGEST_COPY_BYTES = 600L << 20;
 
-    /** A proxy may replace the header that names the server. */
-    private static final Pattern MINIOS_HOST_ID = Pattern.compile("[0-9a-f]{64}");
-
     private final S3Address root;
     private final S3Endpoint endpoint;
     private final Optional<String> remoteHost;
-    private final Optional<String> queuingHost;
+    private final ServiceKind kind;
     private final S3Client client;
     private final S3Reads reads;
-    private volatile boolean isMinio;
 
     public S3Store(S3Address root) {
         this(root, client -> {});
@@ -66,21 +61,22 @@ public final class S3Store implements ObjectStore {
     public S3Store(S3Address root, Consumer<S3ClientBuilder> identity) {
         this.root = root.asFolder();
         this.endpoint = S3Endpoint.of(root.endpoint());
-        this.client = S3Clients.create(root, endpoint, identity);
+        this.kind = new ServiceKind(endpoint);
+        this.client = S3Clients.create(root, endpoint, kind, identity);
         this.reads = new S3Reads(client);
         Optional<String> host = Optional.ofNullable(endpoint.uri()).map(URI::getHost);
         this.remoteHost =
                 host.isEmpty() ? Optional.of("s3://" + root.bucket()) : host.filter(name -> !Loopback.isHost(name));
-        this.queuingHost = endpoint.isAws() ? Optional.empty() : host;
     }
 
     public S3Endpoint endpoint() {
         return endpoint;
     }
 
+    /** Whether it locks names is known after the first reply. */
     @Override
-    public Optional<String> endpointOf(String location) {
-        return queuingHost;
+    public Capabilities capabilitiesOf(String location) {
+        return kind.capabilities();
     }
 
     /** Names the machine behind the endpoint, or on AWS the bucket. Empty for this machine. */
@@ -114,16 +110,12 @@ public final class S3Store implements ObjectStore {
         return S3Errors.call("write", object, () -> {
             try {
                 // Log entries are small, so they keep the SDK's own checksum and a signature over the body.
-                SdkHttpResponse reply = client.putObject(
-                                put -> put.bucket(object.bucket())
-                                        .key(object.key())
-                                        .ifNoneMatch("*")
-                                        .checksumAlgorithm(ChecksumAlgorithm.CRC32),
-                                new Payload(bytes, bytes.length).body())
-                        .sdkHttpResponse();
-                if (!isMinio && isFromMinio(reply)) {
-                    isMinio = true;
-                }
+                client.putObject(
+                        put -> put.bucket(object.bucket())
+                                .key(object.key())
+                                .ifNoneMatch("*")
+                                .checksumAlgorithm(ChecksumAlgorithm.CRC32),
+                        new Payload(bytes, bytes.length).body());
                 return true;
             } catch (S3Exception e) {
                 if (S3Errors.hasCode(e, "PreconditionFailed")) {
@@ -132,13 +124,6 @@ public final class S3Store implements ObjectStore {
                 throw e;
             }
         });
-    }
-
-    private static boolean isFromMinio(SdkHttpResponse reply) {
-        return reply.firstMatchingHeader("Server").orElse("").startsWith("MinIO")
-                || MINIOS_HOST_ID
-                        .matcher(reply.firstMatchingHeader("x-amz-id-2").orElse(""))
-                        .matches();
     }
 
     @Override
@@ -297,12 +282,6 @@ public final class S3Store implements ObjectStore {
                 .filter(hidden -> !listed.containsKey(hidden.target()))
                 .forEach(left::add);
         return left;
-    }
-
-    /** Known once a server has probed the store. */
-    @Override
-    public boolean locksNames(String location) {
-        return isMinio;
     }
 
     @Override

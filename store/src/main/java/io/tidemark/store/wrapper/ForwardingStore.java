@@ -1,5 +1,6 @@
 package io.tidemark.store.wrapper;
 
+import io.tidemark.store.Capabilities;
 import io.tidemark.store.Distance;
 import io.tidemark.store.Excerpt;
 import io.tidemark.store.ObjectEnd;
@@ -173,23 +174,13 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
-    public Optional<String> endpointOf(String location) {
-        return inner.endpointOf(location);
+    public Capabilities capabilitiesOf(String location) {
+        return inner.capabilitiesOf(location);
     }
 
     @Override
     public void ping(String location) {
         run(RequestKind.STAT, 0, () -> holder(location).ping(location));
-    }
-
-    @Override
-    public boolean keepsChecksums(String location) {
-        return inner.keepsChecksums(location);
-    }
-
-    @Override
-    public boolean locksNames(String location) {
-        return inner.locksNames(location);
     }
 
     @Override

@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
 /**
- * Every server asks for the next object of a log before it exists. Where a stalled put {@linkplain ObjectStore#locksNames locks
+ * Every server asks for the next object of a log before it exists. Where a stalled put {@linkplain io.tidemark.store.Capabilities#locksNames locks
  * that name}, a listing still shows that it is absent.
  */
 final class LockedNames {
@@ -29,7 +29,8 @@ final class LockedNames {
     }
 
     boolean mayInclude(String location) {
-        return AWAITED.matcher(location).matches() && store.locksNames(location);
+        return AWAITED.matcher(location).matches()
+                && store.capabilitiesOf(location).locksNames();
     }
 
     void suspect(String location, CompletableFuture<?> overdueRead) {

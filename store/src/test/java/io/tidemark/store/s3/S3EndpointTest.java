@@ -56,6 +56,7 @@ class S3EndpointTest {
         try (S3Client client = S3Clients.create(
                 new S3Address("lake", "", null),
                 at(host),
+                new ServiceKind(at(host)),
                 builder -> builder.credentialsProvider(AnonymousCredentialsProvider.create())
                         .httpClientBuilder(network))) {
             assertThatThrownBy(

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Takes a log past a put that has stalled in a store that {@linkplain ObjectStore#locksNames locks its name}. That put may
+ * Takes a log past a put that has stalled in a store that {@linkplain io.tidemark.store.Capabilities#locksNames locks its name}. That put may
  * still land, so the slot can only be decided for the same batch, which its {@linkplain SlotCopies copy} does.
  *
  * <pre>
@@ -36,7 +36,9 @@ final class StalledSlots {
     }
 
     boolean mayFollow(TableState state) {
-        return state.header().level() >= FEATURE_LEVEL && SlotCopies.mayFollow(state) && store.locksNames(holes);
+        return state.header().level() >= FEATURE_LEVEL
+                && SlotCopies.mayFollow(state)
+                && store.capabilitiesOf(holes).locksNames();
     }
 
     void putDraft(Head before, byte[] batch) {
@@ -68,7 +70,7 @@ final class StalledSlots {
 
     /** Whether the log may have gone on while this slot was absent. A trim takes the mark, so the boundary is asked after it. */
     boolean mayHavePassed(long slot) {
-        return (store.locksNames(holes) || log.mayBeSwapped())
+        return (store.capabilitiesOf(holes).locksNames() || log.mayBeSwapped())
                 && (store.stat(holes + TableLog.digits(slot)).isPresent() || log.isBelowBoundary(slot));
     }
 
@@ -80,7 +82,7 @@ final class StalledSlots {
     }
 
     List<Long> holes() {
-        return !store.locksNames(holes)
+        return !store.capabilitiesOf(holes).locksNames()
                 ? List.of()
                 : store.list(holes, Integer.MAX_VALUE).stream()
                         .map(found -> TableLog.number(found.location()))

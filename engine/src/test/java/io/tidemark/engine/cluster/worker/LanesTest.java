@@ -9,12 +9,12 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.task.Lane;
+import io.tidemark.store.Capabilities;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
@@ -31,8 +31,8 @@ class LanesTest {
     private final SystemScheduler scheduler = new SystemScheduler(() -> lowered.set(true));
     private final ObjectStore stores = new ForwardingStore(new MemoryStore()) {
         @Override
-        public Optional<String> endpointOf(String location) {
-            return Optional.of(location).filter("upload"::equals);
+        public Capabilities capabilitiesOf(String location) {
+            return location.equals("upload") ? Capabilities.selfHosted(location) : Capabilities.AWS;
         }
     };
     private final Lanes lanes = new Lanes(
