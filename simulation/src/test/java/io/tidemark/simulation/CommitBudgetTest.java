@@ -3,9 +3,7 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.tidemark.core.ErrorCode;
-import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.Caller;
@@ -23,33 +21,19 @@ import io.tidemark.format.schema.Schemas;
 import io.tidemark.iceberg.write.Cookies;
 import io.tidemark.iceberg.write.Sender;
 import io.tidemark.iceberg.write.TableCommitter;
-import io.tidemark.simulation.world.Faults;
-import io.tidemark.simulation.world.SimulatedProcess;
-import io.tidemark.simulation.world.World;
 import io.tidemark.store.ImportPolicy;
-import io.tidemark.store.Locations;
-import io.tidemark.store.MemoryStore;
-import io.tidemark.store.ObjectEnd;
-import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.store.Slice;
-import io.tidemark.store.wrapper.ForwardingStore;
-import io.tidemark.store.wrapper.RequestKind;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.URI;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.MetadataUpdateParser;
@@ -62,64 +46,23 @@ import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.JsonUtil;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each request takes exactly one step of simulated time and nothing else takes any, so steps count round trips in turn. */
+/** The round trips in turn of each kind of commit. */
+@SuppressWarnings("NullAway.Init")
 class CommitBudgetTest {
+    private static final String FILE = Turns.LAKE + "rows.parquet";
 
-    private static final Duration STEP = Duration.ofMillis(30);
-    private static final String FILE = "s3://lake/rows.parquet";
-
-    private final World world = new World(1, null);
-    private final SimulatedProcess process = new SimulatedProcess(world, new Faults(world), "server");
-    private final ImportPolicy policy = new ImportPolicy(List.of(URI.create("s3://lake/")), List.of());
-    private final ObjectStore objects = new MemoryStore();
+    private final Turns turns = new Turns(Turns.StoreKind.AWS);
+    private final ImportPolicy policy = Turns.IMPORTS;
+    private final ObjectStore objects = turns.objects();
+    private NodeContext node;
+    private Scheduler process;
+    private ObjectStore store;
     private long dataBytesRead;
-
-    private final ObjectStore store = new ForwardingStore(objects) {
-        @Override
-        protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
-            process.sleep(STEP);
-            return request.get();
-        }
-
-        @Override
-        public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
-            dataBytesRead += slice.location().endsWith(".parquet") ? slice.length() : 0;
-            super.read(slice, etag, target, targetOffset);
-        }
-
-        @Override
-        public Optional<ObjectEnd> readEnd(String location, int bytes) {
-            return objects.stat(location)
-                    .map(info -> new ObjectEnd(info, read(new Slice(location, info.size() - bytes, bytes))));
-        }
-
-        @Override
-        public boolean copyWithin(ObjectInfo original, String location) {
-            put(location, objects.get(original.location()));
-            return true;
-        }
-
-        @Override
-        public String uriOf(String location) {
-            return Locations.isUri(location) ? location : "s3://store/" + location;
-        }
-    };
-
-    private final NodeContext node = new NodeContext(
-            process,
-            store,
-            new ReadCache(process, 1 << 26),
-            (url, _, _) -> {
-                throw ErrorCode.UNAVAILABLE.error(url + " is down");
-            },
-            new SimpleMeterRegistry(),
-            Settings.DEFAULT);
 
     @ParameterizedTest
     @ValueSource(ints = {0, 3})
@@ -167,14 +110,14 @@ class CommitBudgetTest {
 
     @Test
     void anAppendThatHasToScanManyRowsAsksForAnIndexOnTheKey() {
-        NodeContext eager = new NodeContext(
-                process,
-                store,
-                node.cache(),
-                node.transport(),
-                node.metrics(),
-                Settings.DEFAULT.with(Map.of("key_index_rows", "25")));
         onATable(server -> {
+            NodeContext eager = new NodeContext(
+                    process,
+                    store,
+                    node.cache(),
+                    node.transport(),
+                    node.metrics(),
+                    Settings.DEFAULT.with(Map.of("key_index_rows", "25")));
             Sender sender = new Sender(Caller.PRESENT, Cookies.of(Map.of()), true, false, false);
 
             new TableCommitter(eager, server, policy).commit("t", appendTo(server.table("t")), sender);
@@ -184,22 +127,31 @@ class CommitBudgetTest {
     }
 
     private void onATable(Consumer<Server> test) {
-        world.runUntil(process.launch(() -> {
-            Server server = new Server(node, "server", policy);
-            server.start();
-            List<ColumnDefinition> columns =
-                    List.of(new ColumnDefinition("id", "long", true), new ColumnDefinition("text", "string", false));
-            server.createTable(new TableDefinition("t", Schemas.create(columns, List.of("id")), Retention.DEFAULT));
-            server.execute("t", new Commit("first", List.of(part(server, PartKind.ROWS, -1L, "a")), List.of(), false));
-            test.accept(server);
-        }));
+        turns.run(_ -> {
+            Turns.Node started = turns.startServer();
+            Server server = started.server();
+            node = started.context();
+            process = node.scheduler();
+            store = node.store();
+            turns.on(node, () -> {
+                List<ColumnDefinition> columns = List.of(
+                        new ColumnDefinition("id", "long", true), new ColumnDefinition("text", "string", false));
+                server.createTable(new TableDefinition("t", Schemas.create(columns, List.of("id")), Retention.DEFAULT));
+                server.execute(
+                        "t", new Commit("first", List.of(part(server, PartKind.ROWS, -1L, "a")), List.of(), false));
+                test.accept(server);
+                return true;
+            });
+        });
     }
 
     private long roundTrips(Runnable commit) {
-        long start = process.nanoTime();
-        dataBytesRead = 0;
-        commit.run();
-        return process.since(start).dividedBy(STEP);
+        Turns.Count count = turns.count(commit);
+        dataBytesRead = count.requests().stream()
+                .filter(request -> request.subject().endsWith(".parquet"))
+                .mapToLong(Turns.Request::bytes)
+                .sum();
+        return count.turns();
     }
 
     private String part(Server server, PartKind kind, Object... row) {

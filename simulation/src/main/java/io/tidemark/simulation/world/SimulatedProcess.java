@@ -71,6 +71,11 @@ public final class SimulatedProcess implements Scheduler {
         return alive;
     }
 
+    /** Whether the calling thread is one of its own. */
+    public boolean isRunning() {
+        return running != null;
+    }
+
     /** Those that run or wait. */
     public int threads() {
         return threads;
