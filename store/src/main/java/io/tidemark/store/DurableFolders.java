@@ -4,7 +4,9 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.function.BooleanSupplier;
@@ -37,6 +39,29 @@ final class DurableFolders {
 
     void sync(Path path) throws IOException {
         syncer.sync(path);
+    }
+
+    /** For a folder that may have been emptied and removed meanwhile. */
+    void syncUnlessGone(Path folder) throws IOException {
+        try {
+            sync(folder);
+        } catch (NoSuchFileException gone) {
+            // Whoever removed it had synced it.
+        }
+    }
+
+    /** Removes a folder and those around it, for as long as they are empty and lie below {@code top}. */
+    void removeEmpty(Path folder, Path top) throws IOException {
+        try {
+            for (Path next = folder;
+                    next != null && next.startsWith(top) && !next.equals(top);
+                    next = next.getParent()) {
+                Files.deleteIfExists(next);
+                prepared.invalidate(next);
+            }
+        } catch (DirectoryNotEmptyException inUse) {
+            // Nor are those around it.
+        }
     }
 
     /** Syncs the way to a folder even if it exists, as whoever made it may have been killed before doing so. */

@@ -13,31 +13,43 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 
 /** One walk, in name order, over the files below a folder. */
 final class FolderListing {
-    private record Entry(Path path, String location, boolean folder) {}
+    /** @param known whether its location ends in a slash if it is a folder. Finding that out takes a call. */
+    private record Entry(Path path, String location, boolean known) {
+        boolean folder() {
+            return location.endsWith("/");
+        }
+    }
 
     private final DurableFolders folders;
+    private final String top;
+    private final String after;
     private final int limit;
     private final Set<String> seen;
     private final List<ObjectInfo> found = new ArrayList<>();
     private boolean missedOne;
 
-    private FolderListing(DurableFolders folders, int limit, Set<String> seen) {
+    private FolderListing(DurableFolders folders, String top, String after, int limit, Set<String> seen) {
+        this.top = top;
+        this.after = after;
         this.folders = folders;
         this.limit = limit;
         this.seen = seen;
     }
 
     /** An object that goes during a walk may have a successor that came too late for it, so another looks for new names. */
-    static List<ObjectInfo> of(DurableFolders folders, Path folder, String location, int limit) throws IOException {
+    static List<ObjectInfo> of(DurableFolders folders, Path folder, String location, String after, int limit)
+            throws IOException {
         Set<String> seen = new HashSet<>();
         List<ObjectInfo> all = new ArrayList<>();
         FolderListing listing;
         do {
-            listing = new FolderListing(folders, limit, seen);
+            listing = new FolderListing(folders, location, after, limit, seen);
             all.addAll(listing.walk(folder, location));
         } while (listing.missedOne);
         return all.stream()
@@ -49,11 +61,15 @@ final class FolderListing {
     private List<ObjectInfo> walk(Path folder, String location) throws IOException {
         boolean own = !Locations.isUri(location);
         boolean durable = true;
-        for (Entry entry : entries(folder, location, own)) {
-            if (found.size() >= limit) {
-                break;
+        Queue<Entry> entries = entries(folder, location, own);
+        while (found.size() < limit && !entries.isEmpty()) {
+            Entry entry = entries.remove();
+            if (!entry.known() && Files.isDirectory(entry.path())) {
+                // The slash can only move it back in the order.
+                entries.add(new Entry(entry.path(), entry.location() + "/", true));
+                continue;
             }
-            if (own && !entry.folder() && !seen.add(entry.location())) {
+            if (!entry.folder() && (entry.location().compareTo(after) <= 0 || (own && !seen.add(entry.location())))) {
                 continue;
             }
             if (!entry.folder()) {
@@ -76,7 +92,7 @@ final class FolderListing {
             }
         }
         if (own && !durable) {
-            folders.sync(folder);
+            folders.syncUnlessGone(folder);
         }
         return found;
     }
@@ -86,27 +102,34 @@ final class FolderListing {
         return Files.isSymbolicLink(path) && !path.getFileName().toString().startsWith(".");
     }
 
-    private List<Entry> entries(Path folder, String location, boolean own) throws IOException {
+    private Queue<Entry> entries(Path folder, String location, boolean own) throws IOException {
         List<Entry> entries = new ArrayList<>();
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(folder)) {
             for (Path path : paths) {
                 String name = path.getFileName().toString();
                 if (!own) {
                     String uri = path.toUri().toString();
-                    entries.add(new Entry(path, uri, uri.endsWith("/")));
+                    entries.add(new Entry(path, uri, true));
                 } else if (Locations.isHidden(location + name)) {
                     PendingFile.removeIfAbandoned(folders, path);
-                } else {
-                    boolean isFolder = Files.isDirectory(path);
-                    entries.add(new Entry(path, location + name + (isFolder ? "/" : ""), isFolder));
+                } else if (mayFollow(location + name + "/")) {
+                    entries.add(new Entry(path, location + name, false));
                 }
             }
         } catch (NoSuchFileException | NotDirectoryException e) {
-            return List.of();
+            // Unless it is the top, it was there a moment ago.
+            missedOne |= own && !location.equals(top) && seen.add(location);
+            entries.clear();
         } catch (DirectoryIteratorException e) {
             throw new IOException(e);
         }
-        entries.sort(Comparator.comparing(Entry::location));
-        return entries;
+        Queue<Entry> inOrder = new PriorityQueue<>(Math.max(1, entries.size()), Comparator.comparing(Entry::location));
+        inOrder.addAll(entries);
+        return inOrder;
+    }
+
+    /** False if neither a file nor a folder of that name can have anything for this listing. */
+    private boolean mayFollow(String asFolder) {
+        return asFolder.compareTo(after) > 0 || after.startsWith(asFolder);
     }
 }

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ public final class FolderStore implements ObjectStore {
 
     private static final String READ = "read";
     private static final Pattern NO_SPACE = Pattern.compile("No space left|quota exceeded|File too large");
+
+    /** Each commit lists a log's terms, so their emptied folders must not pile up. Only a late put writes into one again. */
+    private static final Pattern TERMS = Pattern.compile("log/[^/]+/terms/");
 
     private interface FileCall<T> {
         T run() throws IOException;
@@ -200,7 +204,7 @@ public final class FolderStore implements ObjectStore {
         return call(READ, location, () -> {
             Optional<FileStatus> status = FileStatus.of(path).filter(FileStatus::regular);
             if (status.isPresent() && status.get().links() > 1 && !Locations.isUri(location)) {
-                folders.sync(Objects.requireNonNull(path.getParent()));
+                folders.syncUnlessGone(Objects.requireNonNull(path.getParent()));
             }
             return status.map(found -> found.info(location));
         });
@@ -208,8 +212,13 @@ public final class FolderStore implements ObjectStore {
 
     @Override
     public List<ObjectInfo> list(String folder, int limit) {
+        return listAfter(folder, "", limit);
+    }
+
+    @Override
+    public List<ObjectInfo> listAfter(String folder, String after, int limit) {
         Path path = Locations.isUri(Locations.requireFolder(folder)) ? Locations.pathOf(folder) : root.resolve(folder);
-        return call("list", folder, () -> FolderListing.of(folders, path, folder, limit));
+        return call("list", folder, () -> FolderListing.of(folders, path, folder, after, limit));
     }
 
     /** A copy keeps the time of modification and may get the same inode. The time of the last change moves with a chmod too. */
@@ -241,7 +250,11 @@ public final class FolderStore implements ObjectStore {
         }
         for (Path folder : changed) {
             call("delete from", folder.toString(), () -> {
-                folders.sync(folder);
+                folders.syncUnlessGone(folder);
+                Matcher terms = TERMS.matcher(root.relativize(folder) + "/");
+                if (terms.lookingAt()) {
+                    folders.removeEmpty(folder, root.resolve(terms.group()));
+                }
                 return true;
             });
         }

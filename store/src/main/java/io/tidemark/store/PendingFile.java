@@ -33,6 +33,8 @@ final class PendingFile implements AutoCloseable {
     /** A commit's sync waits for all that the disk was given before it, so large objects go there in steps. */
     private static final int SYNC_STEP_BYTES = 1 << 20;
 
+    private static final int MOST_ATTEMPTS = 10;
+
     private final DurableFolders folders;
     private final Path target;
     private final Path folder;
@@ -46,9 +48,22 @@ final class PendingFile implements AutoCloseable {
         this.folders = folders;
         this.target = target;
         folder = Objects.requireNonNull(target.getParent());
-        folders.prepare(folder);
         hidden = hiddenName(target);
-        channel = PrivateFiles.create(folder, hidden);
+        channel = create();
+    }
+
+    /** A folder may be removed for as long as it is empty. */
+    private FileChannel create() throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                folders.prepare(folder);
+                return PrivateFiles.create(folder, hidden);
+            } catch (NoSuchFileException | FileAlreadyExistsException removed) {
+                if (attempt == MOST_ATTEMPTS) {
+                    throw removed;
+                }
+            }
+        }
     }
 
     static boolean isNamed(String name) {

@@ -38,6 +38,22 @@ class FolderStoreTest extends StoreContract {
     }
 
     @Test
+    void removesTheEmptiedFoldersOfALogsTermsAndNoOthers(@TempDir Path root) {
+        ObjectStore folder = new FolderStore(root);
+        List<String> keys = List.of("log/t/terms/1/2/slot", "log/t/pages/1/page");
+        keys.forEach(key -> folder.put(key, bytes(1)));
+        folder.put("log/t/terms/3/4/slot", bytes(1));
+
+        folder.delete(keys);
+
+        assertThat(root.resolve("log/t/terms/1")).doesNotExist();
+        assertThat(root.resolve("log/t/terms/3/4/slot")).exists();
+        assertThat(root.resolve("log/t/pages/1")).isEmptyDirectory();
+        folder.put(keys.get(0), bytes(2));
+        assertThat(folder.get(keys.get(0))).isEqualTo(bytes(2));
+    }
+
+    @Test
     void aListingSeesAnObjectOrTheOneThatReplacesIt() {
         store.put("series/0", bytes(1));
         CompletableFuture<?> replacing = CompletableFuture.runAsync(() -> {

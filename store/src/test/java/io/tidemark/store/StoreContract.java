@@ -86,6 +86,19 @@ abstract class StoreContract {
         assertThat(store.listAfter("log/t/", "log/t/4", 9)).isEmpty();
     }
 
+    @Test
+    void listsNestedFoldersInTheOrderOfWholeNames() {
+        List<String> all = List.of("log/a-b", "log/a.c/d", "log/a/b/c", "log/a/b0", "log/a/c", "log/a0", "log/b/a/a");
+        all.forEach(key -> store.put(key, bytes(1)));
+
+        for (int from = 0; from < all.size(); from++) {
+            assertThat(names("log/", from + 1)).isEqualTo(all.subList(0, from + 1));
+            assertThat(store.listAfter("log/", all.get(from), 2))
+                    .map(ObjectInfo::location)
+                    .isEqualTo(all.subList(from + 1, Math.min(all.size(), from + 3)));
+        }
+    }
+
     /** A bucket's times have whole seconds. */
     @Test
     void tellsAnObjectFromACopyInItsPlace() {
