@@ -70,11 +70,7 @@ record HeldKeys(Term term) {
                     .map(
                             commits,
                             PARALLEL_COPIES,
-                            commit -> new TailCommit(
-                                    commit.instant(),
-                                    commit.parts().stream()
-                                            .map(keys -> mustMove(keys, job.snapshot()) ? copy(job, keys) : keys)
-                                            .toList()));
+                            commit -> commit.withEach(keys -> mustMove(keys, job.snapshot()) ? copy(job, keys) : keys));
             job.await(job.record(new KeysMoved(job.pin(), moved)));
         }
     }

@@ -106,7 +106,7 @@ final class Round {
     }
 
     SnapshotsFollowed withoutDeletes(List<Integer> key) {
-        return new SnapshotsFollowed(steps, null, key);
+        return new SnapshotsFollowed(steps, null, key, null);
     }
 
     /** Whether it completes the instant that the table has, and so needs none of its own. */

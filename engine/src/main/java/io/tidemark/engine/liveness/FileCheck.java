@@ -3,6 +3,7 @@ package io.tidemark.engine.liveness;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.tail.TailHit;
 import io.tidemark.format.tail.TailSearch;
 import io.tidemark.format.tail.WriteOrder;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What is known of some rows of one file, and what their keys have added to that. See {@link Liveness}. */
@@ -23,8 +25,14 @@ public final class FileCheck {
 
     private final DataFile file;
     private final long instant;
-    private final @Nullable TailSearch tail;
+    private final TailSearch tail;
     private final long settledThrough;
+    private final boolean meetsOwnWrites;
+
+    /** What applies to the key that callers offer. Null if the tail has no such write that the file is not settled past. */
+    private SourceScopes.@Nullable Reach offered;
+
+    private List<SourceScopes.Reach> otherKeys = List.of();
 
     private final DeletionVector folded;
     private final DeletionVector.Builder found = new DeletionVector.Builder();
@@ -34,13 +42,29 @@ public final class FileCheck {
     private @Nullable DeletionVector built;
     private IntPredicate untouched = _ -> false;
 
-    /** @param tail null if it has no write that the file is not settled past */
-    FileCheck(DataFile file, DeletionVector folded, long instant, @Nullable TailSearch tail, long settledThrough) {
+    /** @param writes the tail has the keys of commits' rows, and not a source's deletes */
+    FileCheck(
+            DataFile file, DeletionVector folded, long instant, TailSearch tail, long settledThrough, boolean writes) {
         this.file = file;
         this.folded = folded;
         this.instant = instant;
         this.tail = tail;
         this.settledThrough = settledThrough;
+        // Only a file fresh from its commit can meet its own writes. A compacted one may be settled further back.
+        this.meetsOwnWrites = writes && settledThrough == file.addedAt() - 1;
+    }
+
+    void expect(SourceScopes.Reach reach, boolean isOffered) {
+        if (isOffered) {
+            offered = reach;
+        } else {
+            otherKeys = Stream.concat(otherKeys.stream(), Stream.of(reach)).toList();
+        }
+    }
+
+    /** What applies to columns that no caller offers. */
+    List<SourceScopes.Reach> otherKeys() {
+        return otherKeys;
     }
 
     public DataFile file() {
@@ -54,7 +78,7 @@ public final class FileCheck {
 
     /** Whether a row that is not yet known to be dead must be {@linkplain #offer offered}. */
     public boolean needsKey(int position) {
-        return (tail != null && !untouched.test(position)) || doubts.containsKey(position);
+        return (offered != null && !untouched.test(position)) || doubts.containsKey(position);
     }
 
     /** Gives positions whose keys are known to have no write in the tail. */
@@ -98,7 +122,7 @@ public final class FileCheck {
     }
 
     public boolean unsettled() {
-        return tail != null;
+        return offered != null;
     }
 
     /** The positions whose logged deletes hold only if they are of the row's own key. */
@@ -114,9 +138,20 @@ public final class FileCheck {
             offerToDoubts(
                     position, keys.bytes(), offsets[position - firstPosition], offsets[position - firstPosition + 1]);
         }
-        for (int row : tail == null ? new int[0] : KeyHash.passing(keys, filter)) {
-            offerToTail(firstPosition + row, keys.bytes(), offsets[row], offsets[row + 1]);
+        if (offered != null) {
+            offerToTail(firstPosition, keys, filter, offered);
         }
+    }
+
+    void offerToTail(int firstPosition, KeyBatch keys, LongPredicate filter, SourceScopes.Reach reach) {
+        int[] offsets = keys.offsets();
+        for (int row : KeyHash.passing(keys, filter)) {
+            offerToTail(firstPosition + row, keys.bytes(), offsets[row], offsets[row + 1], reach);
+        }
+    }
+
+    KeyVisitor offersTo(SourceScopes.Reach reach) {
+        return (position, bytes, start, end) -> offerToTail(position, bytes, start, end, reach);
     }
 
     int doubtCount() {
@@ -141,6 +176,12 @@ public final class FileCheck {
         doubts.clear();
     }
 
+    /** Once every row that needs its key has been offered, and confirmed. */
+    void endOffers() {
+        endDoubts();
+        offered = null;
+    }
+
     /** For a caller that checks many files at once, whose loose deletes would add up. */
     void pack() {
         found.pack();
@@ -162,11 +203,16 @@ public final class FileCheck {
     }
 
     void offerToTail(int position, byte[] bytes, int start, int end) {
-        // Only a file fresh from its commit can meet its own writes. A compacted one may be settled further back.
-        WriteOrder after = settledThrough == file.addedAt() - 1
+        if (offered != null) {
+            offerToTail(position, bytes, start, end, offered);
+        }
+    }
+
+    private void offerToTail(int position, byte[] bytes, int start, int end, SourceScopes.Reach reach) {
+        WriteOrder after = meetsOwnWrites
                 ? new WriteOrder(file.addedAt(), file.part(), position)
                 : WriteOrder.endOf(settledThrough);
-        if (tail != null && tail.first(bytes, start, end, after) instanceof TailHit hit) {
+        if (tail.first(bytes, start, end, after, reach.parts()) instanceof TailHit hit) {
             hits.add(hit);
             hitPositions.add(position);
         }

@@ -11,6 +11,8 @@ import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.key.KeyVisitor;
+import io.tidemark.format.run.Search;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.tail.TailHit;
 import io.tidemark.format.tail.TailIndex;
@@ -19,6 +21,7 @@ import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLogRun;
+import io.tidemark.timeline.state.SourceKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +30,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -36,7 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one rule for which rows of a file are live at an instant. A row is dead if, by then, the file's vector has it, or the
- * delete log has it with no doubt or with the row's own key, or the tail writes its key again after it.
+ * delete log has it with no doubt or with the row's own key, or the tail writes its key again after it. In a followed table
+ * the tail has the source's equality deletes, each of which counts within its {@link io.tidemark.timeline.state.DeleteScope}.
  */
 public final class Liveness {
     private static final int PARALLEL_FILES = 8;
@@ -52,8 +57,24 @@ public final class Liveness {
     /** A check with no more hits than this takes no turn, and so never waits behind a large one. */
     private static final int FREE_HITS = 4096;
 
-    /** The commits that some file is not settled past, up to the instant {@code lastWrite}. */
-    record Unsettled(TailSearch search, long lastWrite, ToLongFunction<DataFile> settledThrough) {
+    /**
+     * The commits that some file is not settled past, up to the instant {@code lastWrite}.
+     *
+     * @param scopes null unless they are a source's
+     */
+    record Unsettled(
+            TailSearch search,
+            long lastWrite,
+            ToLongFunction<DataFile> settledThrough,
+            @Nullable SourceScopes scopes) {
+        Unsettled(TailSearch search, long lastWrite, ToLongFunction<DataFile> settledThrough) {
+            this(search, lastWrite, settledThrough, null);
+        }
+
+        static Unsettled none(Readers readers) {
+            return new Unsettled(inMemory(readers, TailIndex.EMPTY, 0), 0, _ -> 0);
+        }
+
         static TailSearch inMemory(Readers readers, TailIndex keys, long lastWrite) {
             return new TailSearch(keys, lastWrite, readers.keySets(), readers.scheduler());
         }
@@ -67,10 +88,11 @@ public final class Liveness {
     private final LoggedDeletes log;
     private final Unsettled tail;
     private final TailSearch search;
+    private final List<SourceScopes.Reach> allParts;
 
     /** For files that are settled through the log's instant. */
     public Liveness(Readers readers, List<Column> keyColumns, LoggedDeletes log) {
-        this(readers, keyColumns, null, log, new Unsettled(Unsettled.inMemory(readers, TailIndex.EMPTY, 0), 0, _ -> 0));
+        this(readers, keyColumns, null, log, Unsettled.none(readers));
     }
 
     Liveness(Readers readers, List<Column> keyColumns, @Nullable Fanout keyReads, LoggedDeletes log, Unsettled tail) {
@@ -80,6 +102,7 @@ public final class Liveness {
         this.log = log;
         this.tail = tail;
         this.search = tail.search();
+        this.allParts = List.of(new SourceScopes.Reach(keyColumns, TailSearch.ALL_PARTS));
     }
 
     /** The same rule, by the deletes that the store holds now. */
@@ -94,7 +117,7 @@ public final class Liveness {
                 keyColumns,
                 keyReads,
                 log,
-                new Unsettled(search.forKeys(rows), tail.lastWrite(), tail.settledThrough()));
+                new Unsettled(search.forKeys(rows), tail.lastWrite(), tail.settledThrough(), tail.scopes()));
     }
 
     public TailSearch search() {
@@ -103,7 +126,14 @@ public final class Liveness {
 
     /** Whether only their keys can tell which of the file's rows are live. */
     public boolean unsettled(DataFile file) {
-        return tail.settledThrough().applyAsLong(file) < tail.lastWrite();
+        return !reaching(file, tail.settledThrough().applyAsLong(file)).isEmpty();
+    }
+
+    private List<SourceScopes.Reach> reaching(DataFile file, long settledThrough) {
+        if (settledThrough >= tail.lastWrite()) {
+            return List.of();
+        }
+        return tail.scopes() instanceof SourceScopes scopes ? scopes.reaching(file.id(), settledThrough) : allParts;
     }
 
     /** Starts checking some rows. The files are in id order and hold the addresses, which ascend. */
@@ -113,14 +143,54 @@ public final class Liveness {
 
     /** @param sought keys such that the caller wants no row with the hash of one, unless it has that key */
     public List<FileCheck> checkSeeking(List<DataFile> files, long[] addresses, Supplier<Set<KeyDigest>> sought) {
-        List<DeleteLogShard> shards = shardsFor(files);
-        List<FileCheck> checks = check(files, shards, () -> readers.deletes().of(shards, addresses));
-        if (keyReads != null && !inDoubt(checks).isEmpty()) {
+        List<FileCheck> checks = checkOffering(files, addresses);
+        if (keyReads != null && checks.stream().anyMatch(check -> check.unsettled() || check.doubtCount() > 0)) {
             Set<KeyDigest> keys = sought.get();
             checks.forEach(check -> check.presume(keys));
-            keyReads.map(inDoubt(checks), this::offerDoubted).forEach(FileCheck::endDoubts);
+            keyReads.map(
+                    checks.stream()
+                            .filter(check -> check.unsettled() || check.doubtCount() > 0)
+                            .toList(),
+                    check -> offerKeys(
+                            check,
+                            check.unsettled() ? undecided(check, addresses) : check.inDoubt(),
+                            keyColumns,
+                            check::offer));
+            confirm(checks);
+            checks.forEach(FileCheck::endOffers);
         }
         return checks;
+    }
+
+    /**
+     * As {@link #check}, for a caller that {@linkplain FileCheck#offer offers} what its rows have in the table's {@code deleteKey}, and then has
+     * that {@linkplain #confirm confirmed}. If a source has also deleted by other columns, those are read here.
+     */
+    public List<FileCheck> checkOffering(List<DataFile> files, long[] addresses) {
+        List<DeleteLogShard> shards = shardsFor(files);
+        List<FileCheck> checks = check(files, shards, () -> readers.deletes().of(shards, addresses));
+        if (keyReads != null
+                && checks.stream().anyMatch(check -> !check.otherKeys().isEmpty())) {
+            keyReads.map(checks, check -> {
+                int[] positions = undecided(check, addresses);
+                check.otherKeys().forEach(other -> offerKeys(check, positions, other.columns(), check.offersTo(other)));
+                return check;
+            });
+            confirm(checks);
+        }
+        return checks;
+    }
+
+    /** The positions among the addresses that are the check's, and not known to be dead. */
+    private static int[] undecided(FileCheck check, long[] addresses) {
+        long id = check.file().id();
+        int from = Search.first(0, addresses.length, at -> Address.fileId(addresses[at]) >= id);
+        int to = Search.first(from, addresses.length, at -> Address.fileId(addresses[at]) > id);
+        return Arrays.stream(addresses, from, to)
+                .mapToInt(Address::position)
+                .filter(position -> !check.kills(position))
+                .distinct()
+                .toArray();
     }
 
     private static List<FileCheck> inDoubt(List<FileCheck> checks) {
@@ -229,11 +299,20 @@ public final class Liveness {
         for (List<DataFile> group : groups(files)) {
             List<FileCheck> ofGroup = checks.subList(done, done += group.size());
             List<FileCheck> open = ofGroup.stream()
-                    .filter(check -> check.unsettled() || check.inDoubt().length > 0)
+                    .filter(check -> check.unsettled()
+                            || check.doubtCount() > 0
+                            || !check.otherKeys().isEmpty())
                     .toList();
             readers.scheduler().map(open, PARALLEL_FILES, check -> {
                 readers.scheduler().betweenSteps();
-                return check.unsettled() ? offerAll(check) : offerDoubted(check);
+                check.otherKeys()
+                        .forEach(other -> offerAll(
+                                check,
+                                other.columns(),
+                                (first, keys) -> check.offerToTail(first, keys, search::mayContain, other)));
+                return check.unsettled()
+                        ? offerAll(check, keyColumns, (first, keys) -> check.offer(first, keys, search::mayContain))
+                        : offerDoubted(check);
             });
             // Each confirmation reads from nearly every commit of the tail, so it waits for as many hits as fit.
             hits += ofGroup.stream()
@@ -285,12 +364,13 @@ public final class Liveness {
         Iterator<DeletionVector> vectors = readers.scheduler().await(reading).iterator();
         List<FileCheck> checks = new ArrayList<>(files.size());
         for (DataFile file : files) {
-            checks.add(new FileCheck(
-                    file,
-                    vectors.next(),
-                    log.through(),
-                    unsettled(file) ? search : null,
-                    tail.settledThrough().applyAsLong(file)));
+            long settledThrough = tail.settledThrough().applyAsLong(file);
+            FileCheck check =
+                    new FileCheck(file, vectors.next(), log.through(), search, settledThrough, tail.scopes() == null);
+            for (SourceScopes.Reach reach : reaching(file, settledThrough)) {
+                check.expect(reach, tail.scopes() == null || SourceKey.same(reach.columns(), keyColumns));
+            }
+            checks.add(check);
         }
         addLogged(checks, deletes);
         return checks;
@@ -306,33 +386,45 @@ public final class Liveness {
     }
 
     private FileCheck offerDoubted(FileCheck check) {
-        int[] positions = check.inDoubt();
+        return offerKeys(check, check.inDoubt(), keyColumns, check::offer);
+    }
+
+    /** Reads what some rows have in these columns. The positions ascend. */
+    private FileCheck offerKeys(FileCheck check, int[] positions, List<Column> columns, KeyVisitor offer) {
         if (positions.length > check.file().rows() / ROWS_PER_FETCH + 1) {
             int[] rowsBefore = {positions[0]};
+            int[] next = {0};
             readers.parquet()
                     .open(check.file().source())
-                    .keys(keyColumns)
+                    .keys(columns)
                     .run(positions[0], positions[positions.length - 1] + 1, batch -> {
                         readers.scheduler().giveWay();
-                        check.offer(rowsBefore[0], batch, _ -> false);
+                        int[] offsets = batch.offsets();
+                        for (;
+                                next[0] < positions.length && positions[next[0]] < rowsBefore[0] + batch.count();
+                                next[0]++) {
+                            int row = positions[next[0]] - rowsBefore[0];
+                            offer.visit(positions[next[0]], batch.bytes(), offsets[row], offsets[row + 1]);
+                        }
                         rowsBefore[0] += batch.count();
                     });
         } else if (positions.length > 0) {
-            KeyEncoder encoder = new KeyEncoder(keyColumns);
-            List<Object[]> rows = readers.parquet().open(check.file().source()).fetch(keyColumns, positions);
+            KeyEncoder encoder = new KeyEncoder(columns);
+            List<Object[]> rows = readers.parquet().open(check.file().source()).fetch(columns, positions);
             for (int i = 0; i < positions.length; i++) {
                 byte[] key = encoder.encode(rows.get(i));
-                check.offer(positions[i], key, 0, key.length);
+                offer.visit(positions[i], key, 0, key.length);
             }
         }
         return check;
     }
 
-    private FileCheck offerAll(FileCheck check) {
+    /** @param offer takes the position of a batch's first row, and its keys */
+    private FileCheck offerAll(FileCheck check, List<Column> columns, BiConsumer<Integer, KeyBatch> offer) {
         int[] rowsBefore = {0};
-        readers.parquet().open(check.file().source()).readKeys(keyColumns, batch -> {
+        readers.parquet().open(check.file().source()).readKeys(columns, batch -> {
             readers.scheduler().giveWay();
-            check.offer(rowsBefore[0], batch, search::mayContain);
+            offer.accept(rowsBefore[0], batch);
             rowsBefore[0] += batch.count();
             if (check.pendingHits().size() > GROUP_ROWS) {
                 confirmBy(List.of(check), search::confirm);

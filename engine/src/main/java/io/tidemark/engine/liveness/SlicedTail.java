@@ -30,7 +30,12 @@ public final class SlicedTail {
                 fanout,
                 state,
                 state.instant(),
-                new Liveness(readers, state.schema().keyColumns(), log));
+                new Liveness(
+                        readers,
+                        state.deleteKey(),
+                        state.following() == null ? null : fanout,
+                        log,
+                        Liveness.Unsettled.none(readers)));
         TailLoader loader = new TailLoader(readers.keySets(), readers.scheduler());
         for (List<PartKeys> slice :
                 Groups.packed(parts, part -> (double) part.keys().count() / keysPerSlice)) {
@@ -38,8 +43,9 @@ public final class SlicedTail {
             Liveness.Unsettled keys = new Liveness.Unsettled(
                     Liveness.Unsettled.inMemory(readers, loader.load(slice), lastWrite),
                     lastWrite,
-                    state.tail().log()::settledThrough);
-            addDead(new Liveness(readers, state.schema().keyColumns(), null, log, keys).forRows(Long.MAX_VALUE));
+                    state.tail().log()::settledThrough,
+                    state.following() == null ? null : SourceScopes.of(state));
+            addDead(new Liveness(readers, state.deleteKey(), null, log, keys).forRows(Long.MAX_VALUE));
         }
     }
 

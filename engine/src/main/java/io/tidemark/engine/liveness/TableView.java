@@ -84,12 +84,16 @@ public record TableView(
                         state.deleteKey(),
                         state.following() == null ? null : fanout,
                         new LoggedDeletes(List.copyOf(tail.log().runs().values()), instant),
-                        new Liveness.Unsettled(keys, lastWrite, settledThrough)));
+                        new Liveness.Unsettled(
+                                keys,
+                                lastWrite,
+                                settledThrough,
+                                state.following() == null ? null : SourceScopes.of(state))));
     }
 
     /** If the file still cannot be read, that is the better error. */
     private static TidemarkException behind(Readers readers, TableState state, DataFile file) {
-        readers.parquet().open(file.source()).fetch(state.schema().keyColumns(), new int[] {0});
+        readers.parquet().open(file.source()).fetch(state.deleteKey(), new int[] {0});
         return ErrorCode.UNAVAILABLE.error("Settling could not read "
                 + file.source().location() + ". It tries again every minute, and at once on `tidemark compact`.");
     }

@@ -146,8 +146,7 @@ public record CrowdedTwins(Term term, Consumer<Consumer<Job>> inPlaceOfFolding) 
     private static Stream<Change> runs(Job job, UnaryOperator<Slice> moved) {
         return job.snapshot().tail().log().runs().entrySet().stream().flatMap(run -> {
             List<DeleteLogShard> shards = run.getValue().shards().stream()
-                    .map(old -> new DeleteLogShard(
-                            moved.apply(old.slice()), old.headLength(), old.deletes(), old.samples()))
+                    .map(old -> old.at(moved.apply(old.slice())))
                     .toList();
             return shards.equals(run.getValue().shards())
                     ? Stream.empty()
@@ -159,11 +158,8 @@ public record CrowdedTwins(Term term, Consumer<Consumer<Job>> inPlaceOfFolding) 
     private static Stream<Change> keys(Job job, UnaryOperator<Slice> moved) {
         Map<Long, TailCommit> tail = job.snapshot().tail().commits();
         List<TailCommit> commits = tail.values().stream()
-                .map(commit -> new TailCommit(
-                        commit.instant(),
-                        commit.parts().stream()
-                                .map(old -> new KeysRef(moved.apply(old.slice()), old.count(), old.digested()))
-                                .toList()))
+                .map(commit ->
+                        commit.withEach(old -> new KeysRef(moved.apply(old.slice()), old.count(), old.digested())))
                 .filter(commit -> !commit.equals(tail.get(commit.instant())))
                 .toList();
         return commits.isEmpty() ? Stream.empty() : Stream.of(new KeysMoved(job.pin(), commits));

@@ -95,7 +95,9 @@ public record LostKeys(Term term) implements UnreadableFiles.KeyRemaker {
     Stream<DataFile> filesOf(TableState state, String location) {
         return new LivenessObjects(state)
                 .parts().stream()
-                        .filter(part -> part.keys().slice().location().equals(location))
+                        // A source's deletes are no file's keys.
+                        .filter(part -> state.following() == null
+                                && part.keys().slice().location().equals(location))
                         .flatMap(part -> Stream.ofNullable(state.files().addedBy(part)));
     }
 

@@ -47,10 +47,8 @@ public record RoundsWithout(Term term, Set<String> lost) {
     private TableState without(TableState state) {
         TreePMap<Long, TailCommit> commits = state.tail().commits();
         for (TailCommit commit : state.tail().commits().values()) {
-            List<KeysRef> parts = commit.parts().stream()
-                    .map(keys -> isLost(keys) ? new KeysRef(keys.slice(), 0) : keys)
-                    .toList();
-            commits = commits.plus(commit.instant(), new TailCommit(commit.instant(), parts));
+            commits = commits.plus(
+                    commit.instant(), commit.withEach(keys -> isLost(keys) ? new KeysRef(keys.slice(), 0) : keys));
         }
         return new TableState(
                 state.header(),

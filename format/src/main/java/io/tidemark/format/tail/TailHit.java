@@ -3,6 +3,7 @@ package io.tidemark.format.tail;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A key that may have a write in the tail. Only {@link TailSearch#confirm} can tell whether it has. */
@@ -14,12 +15,16 @@ public final class TailHit {
     private final byte[] key;
     private final boolean digested;
     private final boolean wantsLatest;
+    private final Predicate<PartKeys> parts;
     private WriteOrder after;
     private WriteOrder through;
     private @Nullable TailEntry candidate;
     private boolean confirmed;
 
-    /** @param digested the key's digest stands in for it */
+    /**
+     * @param digested the key's digest stands in for it
+     * @param parts those whose writes count, in a search for the first
+     */
     TailHit(
             byte[] key,
             boolean digested,
@@ -27,6 +32,7 @@ public final class TailHit {
             WriteOrder after,
             WriteOrder through,
             boolean wantsLatest,
+            Predicate<PartKeys> parts,
             @Nullable TailEntry candidate) {
         this.key = key;
         this.digested = digested;
@@ -34,6 +40,7 @@ public final class TailHit {
         this.after = after;
         this.through = through;
         this.wantsLatest = wantsLatest;
+        this.parts = parts;
         this.candidate = candidate;
     }
 
@@ -51,7 +58,7 @@ public final class TailHit {
     }
 
     void seekIn(TailIndex tail) {
-        candidate = wantsLatest ? tail.last(hash, after, through) : tail.first(hash, after, through);
+        candidate = wantsLatest ? tail.last(hash, after, through) : tail.first(hash, after, through, parts);
     }
 
     /** Takes writes with its hash, in any order. */
@@ -59,6 +66,7 @@ public final class TailHit {
         WriteOrder order = write.order();
         if (order.compareTo(after) > 0
                 && order.compareTo(through) <= 0
+                && parts.test(write.part())
                 && (candidate == null || wantsLatest == (order.compareTo(candidate.order()) > 0))) {
             candidate = write;
         }

@@ -3,6 +3,7 @@ package io.tidemark.format.tail;
 import io.tidemark.format.key.HashFilter;
 import io.tidemark.format.sort.Strides;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,17 @@ public final class TailIndex {
             }
         }
         return null;
+    }
+
+    /** The same among the writes of some parts. */
+    @Nullable
+    TailEntry first(long hash, WriteOrder after, WriteOrder through, Predicate<PartKeys> parts) {
+        TailEntry entry = first(hash, after, through);
+        while (entry != null && !parts.test(entry.part())) {
+            entry = first(
+                    hash, new WriteOrder(entry.part().instant(), entry.part().part(), Integer.MAX_VALUE), through);
+        }
+        return entry;
     }
 
     /** The latest write with this hash that lies after one place and not after another. */

@@ -13,10 +13,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the writes of real keys up to one instant: first by hash in memory, then confirmed in bulk from key sets. */
 public final class TailSearch {
+    public static final Predicate<PartKeys> ALL_PARTS = part -> true;
+
     /** A search of the store keeps every key that it is asked for, so of a longer one only the digest. */
     private static final int MOST_BYTES_OF_A_KEPT_KEY = 64;
 
@@ -79,23 +82,30 @@ public final class TailSearch {
 
     /** Looks for the first write after a place of the key {@code bytes[start, end)}. */
     public @Nullable TailHit first(byte[] bytes, int start, int end, WriteOrder after) {
+        return first(bytes, start, end, after, ALL_PARTS);
+    }
+
+    /** The same among the writes of some parts. */
+    public @Nullable TailHit first(byte[] bytes, int start, int end, WriteOrder after, Predicate<PartKeys> parts) {
         long hash = KeyHash.of(bytes, start, end);
         if (inStore != null) {
             boolean digested = end - start > MOST_BYTES_OF_A_KEPT_KEY;
             byte[] key = digested ? KeySetFormat.digestOf(bytes, start, end) : Arrays.copyOfRange(bytes, start, end);
-            return new TailHit(key, digested, hash, after, through, false, null);
+            return new TailHit(key, digested, hash, after, through, false, parts, null);
         }
-        TailEntry entry = tail.mayContain(hash) ? tail.first(hash, after, through) : null;
+        TailEntry entry = tail.mayContain(hash) ? tail.first(hash, after, through, parts) : null;
         return entry == null
                 ? null
-                : new TailHit(Arrays.copyOfRange(bytes, start, end), false, hash, after, through, false, entry);
+                : new TailHit(Arrays.copyOfRange(bytes, start, end), false, hash, after, through, false, parts, entry);
     }
 
     /** Looks for the latest write of the key, if it lies after a place. */
     public @Nullable TailHit last(byte[] key, WriteOrder after) {
         long hash = KeyHash.of(key);
         TailEntry entry = tail.last(hash, after, through);
-        return entry == null && inStore == null ? null : new TailHit(key, false, hash, after, through, true, entry);
+        return entry == null && inStore == null
+                ? null
+                : new TailHit(key, false, hash, after, through, true, ALL_PARTS, entry);
     }
 
     /** The same for a caller that compares the keys itself. It looks only in memory, so null proves nothing. */

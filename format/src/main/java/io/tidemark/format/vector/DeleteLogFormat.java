@@ -66,6 +66,10 @@ final class DeleteLogFormat {
             return head;
         }
 
+        Head of(DeleteLogShard same) {
+            return new Head(same, bytes, firstAddresses, ends);
+        }
+
         int digestsOf(int block) {
             return firstAddresses.length + block;
         }
@@ -94,7 +98,7 @@ final class DeleteLogFormat {
                 for (int doubts = 0; body.hasRemaining(); ) {
                     address += Varints.read(body);
                     long age = Varints.read(body);
-                    visitor.visit(address, base + (age >>> 1), (age & 1) == 0 ? -1 : doubts++);
+                    visitor.visit(address, shard.instantOf(base + (age >>> 1)), (age & 1) == 0 ? -1 : doubts++);
                 }
             } catch (BufferUnderflowException e) {
                 throw malformed(e);

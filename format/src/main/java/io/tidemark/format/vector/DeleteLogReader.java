@@ -248,7 +248,8 @@ public final class DeleteLogReader {
             if (cached == null) {
                 missing.add(shard);
             } else {
-                heads.add(cached);
+                // The same bytes may have been read with other instants, before their record had its place.
+                heads.add(cached.of(shard));
             }
         }
         heads.addAll(scheduler.map(
@@ -256,6 +257,7 @@ public final class DeleteLogReader {
                 PARALLEL_SHARDS,
                 shard -> keep
                         ? cache.get(new HeadKey(shard.slice()), () -> readHead(shard), DeleteLogReader::memoryBytes)
+                                .of(shard)
                         : readHead(shard)));
         return heads;
     }

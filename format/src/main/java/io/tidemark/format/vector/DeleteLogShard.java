@@ -1,8 +1,10 @@
 package io.tidemark.format.vector;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tidemark.core.Since;
 import io.tidemark.store.Slice;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes of rows, ordered by the rows' addresses. A delete has an instant, and may be in <em>doubt</em>: it then has the
@@ -10,9 +12,30 @@ import java.util.List;
  *
  * @param headLength what a reader takes in its first request: the directory, and as much after it as is worth it
  * @param samples evenly spaced addresses, from the first to the last
+ * @param instants if set, a stored instant is only a place in this list
  */
 public record DeleteLogShard(
-        Slice slice, int headLength, @JsonProperty("deaths") int deletes, List<Long> samples) {
+        Slice slice,
+        int headLength,
+        @JsonProperty("deaths") int deletes,
+        List<Long> samples,
+        @Since(6) @Nullable List<Long> instants) {
+    public DeleteLogShard(Slice slice, int headLength, int deletes, List<Long> samples) {
+        this(slice, headLength, deletes, samples, null);
+    }
+
+    public DeleteLogShard withInstants(List<Long> given) {
+        return new DeleteLogShard(slice, headLength, deletes, samples, given);
+    }
+
+    public DeleteLogShard at(Slice copy) {
+        return new DeleteLogShard(copy, headLength, deletes, samples, instants);
+    }
+
+    long instantOf(long stored) {
+        return instants == null ? stored : instants.get(Math.toIntExact(stored));
+    }
+
     public long first() {
         return samples.get(0);
     }

@@ -1,5 +1,7 @@
 package io.tidemark.timeline.change;
 
+import io.tidemark.core.Since;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
@@ -8,14 +10,26 @@ import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /**
  * A round of settling: every file of the pin's snapshot is now settled through an instant.
  *
  * @param behind but for these, which could not be read. The tail keeps the keys that they still need.
+ * @param sourceKey in a followed table, the columns that decide those of the deletes which are in doubt
  */
-public record DeletesLogged(long pin, long through, List<Long> behind, List<DeleteLogShard> shards) implements Change {
+public record DeletesLogged(
+        long pin,
+        long through,
+        List<Long> behind,
+        List<DeleteLogShard> shards,
+        @Since(6) @Nullable List<Column> sourceKey)
+        implements Change {
+    public DeletesLogged(long pin, long through, List<Long> behind, List<DeleteLogShard> shards) {
+        this(pin, through, behind, shards, null);
+    }
+
     @Override
     public Verdict decide(TableState state) {
         Checks.require(
@@ -24,6 +38,9 @@ public record DeletesLogged(long pin, long through, List<Long> behind, List<Dele
         Checks.require(
                 state.tail().log().through() <= through && through <= pin,
                 "Instant " + through + " is outside the round's reach");
+        Checks.require(
+                sourceKey == null || state.tail().log().takesDeletesOn(sourceKey),
+                "The delete log has doubts on other columns");
         return Verdict.RECORD;
     }
 
@@ -43,13 +60,17 @@ public record DeletesLogged(long pin, long through, List<Long> behind, List<Dele
                 .filter(held -> held.kind() == Pin.Kind.COMPACT)
                 .map(Pin::settledThrough);
         long floor = Stream.concat(newFiles, compactions).reduce(through, Math::min);
-        DeleteLogRun run = new DeleteLogRun(through, draft.timeMillis, false, shards);
+        DeleteLogRun run = new DeleteLogRun(
+                through, draft.timeMillis, false, shards, draft.following != null && sourceKey == null);
         draft.tail = draft.tail.with(new DeleteLog(
                 through,
                 fileIds,
                 floor,
                 left,
                 shards.isEmpty() ? log.runs() : log.runs().plus(draft.instant, run),
-                null));
+                sourceKey == null ? log.sourceKey() : sourceKey));
+        if (draft.following != null) {
+            draft.tail = draft.tail.settledIfEmpty(draft.instant, draft.files.nextId());
+        }
     }
 }

@@ -28,7 +28,8 @@ public record DeletesMerged(long pin, List<Long> inputs, boolean reviewed, List<
                 runs.stream().mapToLong(DeleteLogRun::through).max().orElseThrow(),
                 runs.stream().mapToLong(DeleteLogRun::sinceMillis).min().orElseThrow(),
                 reviewed,
-                shards);
+                shards,
+                runs.stream().allMatch(DeleteLogRun::certain));
         TreePMap<Long, DeleteLogRun> others = log.runs().minusAll(inputs);
         draft.tail =
                 draft.tail.with(log.with(shards.isEmpty() ? others : others.plus(Collections.max(inputs), merged)));

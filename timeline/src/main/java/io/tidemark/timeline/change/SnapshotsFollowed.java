@@ -1,12 +1,15 @@
 package io.tidemark.timeline.change;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.core.Since;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.DeleteLogRun;
+import io.tidemark.timeline.state.DeleteScope;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Following;
@@ -15,53 +18,100 @@ import io.tidemark.timeline.state.PassedTime;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceSnapshot;
+import io.tidemark.timeline.state.SourceTail;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.Tail;
+import io.tidemark.timeline.state.TailCommit;
 import io.tidemark.timeline.state.VectorRef;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /**
- * Some snapshots of the source, each of which becomes an instant. Their deletes were stamped before this record had its
- * place, so it names its own first instant, and the timeline skips ahead to that.
+ * Some snapshots of the source, each of which becomes an instant.
  *
- * @param steps none if it only brings the deletes that the last record left out
- * @param vectors null if no row has died
+ * @param steps none if a release before this one only brings the deletes that its last record left out
+ * @param vectors the deletes below level 6; null if no row has died
  * @param unappliedKey see {@link Following}
+ * @param deletes null if the snapshots have none
  */
 public record SnapshotsFollowed(
         List<Step> steps,
         @Nullable Vectors vectors,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> unappliedKey)
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> unappliedKey,
+        @Since(6) @Nullable Deletes deletes)
         implements Change {
     public static final int LEVEL_OF_LASTING_TIMES = 5;
+    public static final int LEVEL_OF_TAILS = 6;
 
     public SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) {
-        this(steps, vectors, null);
+        this(steps, vectors, null, null);
     }
 
     /**
      * @param sinceMillis when the snapshot became the current one
      * @param added they get the table's next file ids, in this order
      * @param stagedPages the files of so many of the follower's {@link Intake} come before those
+     * @param keys its equality deletes, which become a commit of the tail; null for none
+     * @param instant 0 for the next one
      */
     public record Step(
             SourceSnapshot snapshot,
             long sinceMillis,
             List<Added> added,
             List<Long> removed,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int stagedPages) {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int stagedPages,
+            @Since(6) @Nullable List<Keys> keys,
+            @Since(6) long instant) {
+        public Step(SourceSnapshot snapshot, long sinceMillis, List<Added> added, List<Long> removed, int stagedPages) {
+            this(snapshot, sinceMillis, added, removed, stagedPages, null, 0);
+        }
+
         public Step(SourceSnapshot snapshot, long sinceMillis, List<Added> added, List<Long> removed) {
             this(snapshot, sinceMillis, added, removed, 0);
         }
+
+        public Step with(List<Keys> deleted) {
+            return new Step(
+                    snapshot, sinceMillis, added, removed, stagedPages, deleted.isEmpty() ? null : deleted, instant);
+        }
+
+        Step at(long chosen) {
+            return new Step(snapshot, sinceMillis, added, removed, stagedPages, keys, chosen);
+        }
     }
+
+    /**
+     * Some or all of one delete file's keys. See {@link DeleteScope}.
+     *
+     * @param standing an earlier step had them too, so they concern only the files that this one adds
+     */
+    public record Keys(
+            KeysRef keys,
+            List<Column> columns,
+            long sequence,
+            @Nullable String partition,
+            boolean standing) {}
+
+    /**
+     * What the steps delete by position. None of it names an instant, so it can be stored before the record has its place.
+     *
+     * @param pin also that of the steps' keys
+     * @param shards for the delete log. In place of its instant each delete has the number of its step.
+     * @param ofNewFiles by id, the vectors of files that are added with dead rows. Their instants are earlier ones.
+     * @param vectorRows see {@link SourceTail}
+     */
+    public record Deletes(
+            long pin, List<DeleteLogShard> shards, Map<Long, VectorRef> ofNewFiles, Map<Long, Integer> vectorRows) {}
 
     public record Added(ParquetSource source, Provenance provenance) {}
 
     /**
-     * The deletes of step n have the instant {@code firstInstant + n}.
+     * Deletes that were stamped before the record had its place. Those of step n have the instant {@code firstInstant + n}, and the timeline skips ahead to that.
      *
      * @param byFile whole vectors, with all that the delete log has of their files
      * @param doubted deletes in other files
@@ -77,6 +127,17 @@ public record SnapshotsFollowed(
     /** Rows that have the hash of a key which the source has deleted, for the delete log. */
     public record Doubted(List<Column> key, List<DeleteLogShard> shards) {}
 
+    /** @param instants one for each step, ascending */
+    public SnapshotsFollowed withInstants(List<Long> instants) {
+        return new SnapshotsFollowed(
+                IntStream.range(0, steps.size())
+                        .mapToObj(i -> steps.get(i).at(instants.get(i)))
+                        .toList(),
+                vectors,
+                unappliedKey,
+                deletes);
+    }
+
     @Override
     public Verdict decide(TableState state) {
 
@@ -89,20 +150,34 @@ public record SnapshotsFollowed(
                     steps.isEmpty() || state.instant() < vectors.firstInstant,
                     "The instants of these snapshots have passed");
         }
+        if (deletes != null) {
+            Checks.pin(state, deletes.pin);
+        }
+        long last = state.instant();
+        for (Step step : steps) {
+            Checks.require(step.instant == 0 || step.instant > last, "The instants of these snapshots have passed");
+            last = Math.max(last + 1, step.instant);
+        }
         return Verdict.RECORD;
     }
 
     @Override
     public void apply(Draft draft) {
-        long first = vectors == null ? draft.instant : vectors.firstInstant;
-        for (int i = 0; i < steps.size(); i++) {
-            draft.skipTo(first + i);
-            apply(draft, steps.get(i));
+        long next = vectors == null ? draft.instant : vectors.firstInstant;
+        List<Long> instants = new ArrayList<>();
+        for (Step step : steps) {
+            draft.skipTo(Math.max(next, step.instant));
+            apply(draft, step);
+            instants.add(draft.instant);
+            next = draft.instant + 1;
         }
         draft.following = Objects.requireNonNull(draft.following).withUnappliedKey(unappliedKey);
         if (!steps.isEmpty() && (draft.before.snapshots().isEmpty() || Following.lacksDeletes(draft.before))) {
             // The instants before do not have the source's rows.
-            draft.horizon = first;
+            draft.horizon = instants.getFirst();
+        }
+        if (deletes != null) {
+            log(draft, deletes, instants);
         }
         if (vectors != null) {
             if (vectors.doubted != null) {
@@ -116,6 +191,42 @@ public record SnapshotsFollowed(
                         draft.tail.log().sourceKey() == null ? grown : grown.withFoldedThrough(draft.instant));
             });
         }
+    }
+
+    private static void log(Draft draft, Deletes deletes, List<Long> instants) {
+        deletes.ofNewFiles.forEach((id, vector) -> draft.files = draft.files.replace(
+                Objects.requireNonNull(draft.files.find(id)).withVector(vector.since(draft.timeMillis))));
+        if (!deletes.shards.isEmpty()) {
+            List<DeleteLogShard> dated = deletes.shards.stream()
+                    .map(shard -> shard.withInstants(instants))
+                    .toList();
+            DeleteLog log = draft.tail.log();
+            draft.tail = draft.tail
+                    .with(log.with(log.runs()
+                            .plus(
+                                    draft.instant,
+                                    new DeleteLogRun(draft.instant, draft.timeMillis, false, dated, true))))
+                    .with(draft.tail.ofSource().withVectorRows(deletes.vectorRows))
+                    .settledIfEmpty(draft.instant, draft.files.nextId());
+        }
+    }
+
+    private static void addToTail(Draft draft, List<Keys> keys, long firstNewFile) {
+        Tail tail = draft.tail.settledIfEmpty(draft.instant - 1, draft.files.nextId());
+        SourceTail source = tail.ofSource();
+        List<DeleteScope> scopes = new ArrayList<>();
+        for (Keys some : keys) {
+            source = source.deleting(some.columns, draft.instant, some.partition);
+            scopes.add(new DeleteScope(
+                    source.idOf(some.columns),
+                    some.standing ? firstNewFile : 0,
+                    draft.files.nextId(),
+                    some.sequence,
+                    some.partition));
+        }
+        draft.tail = tail.with(source)
+                .plus(new TailCommit(
+                        draft.instant, keys.stream().map(Keys::keys).toList(), scopes));
     }
 
     private static void log(Draft draft, Doubted doubted) {
@@ -136,10 +247,20 @@ public record SnapshotsFollowed(
     }
 
     private void apply(Draft draft, Step step) {
-        long foldedThrough = unappliedKey == null ? draft.instant : draft.instant - 1;
+        // A snapshot's deletes may reach its own files.
+        long foldedThrough = unappliedKey == null && deletes == null ? draft.instant : draft.instant - 1;
+        long firstNewFile = draft.files.nextId();
         Following following = Objects.requireNonNull(draft.following);
         TreePMap<Long, Provenance> provenances = following.provenances().minusAll(step.removed);
-        step.removed.forEach(id -> draft.files = draft.files.remove(id, draft.instant));
+        for (long id : step.removed) {
+            if (draft.tail.source() instanceof SourceTail source) {
+                Provenance provenance = following.provenances().get(id) instanceof Provenance loose
+                        ? loose
+                        : Objects.requireNonNull(draft.files.packedProvenance(id));
+                draft.tail = draft.tail.with(source.removing(id, provenance, draft.instant));
+            }
+            draft.files = draft.files.remove(id, draft.instant);
+        }
         FileSet.Totals kept = draft.files.live();
         draft.adoptFiles(Intake.FOLLOWER, step.stagedPages, foldedThrough);
         for (Added added : step.added) {
@@ -148,6 +269,9 @@ public record SnapshotsFollowed(
             draft.addFile(
                     new DataFile(id, added.source, draft.instant, 0, DataFile.NOT_REMOVED, foldedThrough, null),
                     Map.of());
+        }
+        if (step.keys != null) {
+            addToTail(draft, step.keys, firstNewFile);
         }
         SourceSnapshot snapshot = step.snapshot;
         draft.following = following.at(snapshot, provenances);

@@ -54,6 +54,7 @@ public record VectorsGrown(long pin, long through, List<Long> files, Map<Long, V
             // A follower may have written a vector meanwhile, which has all of this one and more.
             if (file != null && !(draft.following != null && file.foldedThrough() > through)) {
                 draft.files = draft.files.replace(file.withVector(vector.succeeding(file.vector(), draft.timeMillis)));
+                draft.tail = draft.tail.with(draft.tail.ofSource().folded(id, vector.deadRows()));
             }
         });
         if (files.isEmpty()) {

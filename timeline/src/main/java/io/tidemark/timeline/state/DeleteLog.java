@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeleteLogShard;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -17,7 +16,7 @@ import org.pcollections.TreePMap;
  * @param floor every file is settled through this instant, and so is what compaction is about to add, but for those behind
  * @param behind by id, how far those files are settled that the last round could not read
  * @param runs by the instant of the record that logged their last deletes
- * @param sourceKey in a followed table, the columns of the equality deletes that are logged here
+ * @param sourceKey in a followed table, the columns of the equality deletes that are in doubt here
  */
 public record DeleteLog(
         long through,
@@ -52,17 +51,12 @@ public record DeleteLog(
         return new DeleteLog(through, fileIds, floor, behind, changed, sourceKey);
     }
 
-    /** All that are logged together must be on the same columns. */
+    /** All that are in doubt together must be on the same columns. */
     public boolean takesDeletesOn(List<Column> key) {
-        return runs.isEmpty() || isOn(key);
+        return runs.values().stream().allMatch(DeleteLogRun::certain) || isOn(key);
     }
 
-    /** A renamed column is the same one. */
     public boolean isOn(List<Column> key) {
-        return sourceKey != null
-                && sourceKey.size() == key.size()
-                && IntStream.range(0, key.size())
-                        .allMatch(i -> sourceKey.get(i).id() == key.get(i).id()
-                                && sourceKey.get(i).type().equals(key.get(i).type()));
+        return sourceKey != null && SourceKey.same(sourceKey, key);
     }
 }

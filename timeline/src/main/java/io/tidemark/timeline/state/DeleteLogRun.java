@@ -1,5 +1,6 @@
 package io.tidemark.timeline.state;
 
+import io.tidemark.core.Since;
 import io.tidemark.format.vector.DeleteLogShard;
 import java.util.Collection;
 import java.util.List;
@@ -11,8 +12,18 @@ import java.util.List;
  * @param sinceMillis when the first of them was logged
  * @param reviewed it has been searched for files that are worth folding
  * @param shards in the order of addresses
+ * @param certain it is a followed table's, and none of its deletes is in doubt
  */
-public record DeleteLogRun(long through, long sinceMillis, boolean reviewed, List<DeleteLogShard> shards) {
+public record DeleteLogRun(
+        long through,
+        long sinceMillis,
+        boolean reviewed,
+        List<DeleteLogShard> shards,
+        @Since(6) boolean certain) {
+    public DeleteLogRun(long through, long sinceMillis, boolean reviewed, List<DeleteLogShard> shards) {
+        this(through, sinceMillis, reviewed, shards, false);
+    }
+
     public static List<DeleteLogShard> shardsOf(Collection<DeleteLogRun> runs) {
         return runs.stream().flatMap(run -> run.shards().stream()).toList();
     }

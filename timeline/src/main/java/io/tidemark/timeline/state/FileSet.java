@@ -426,8 +426,7 @@ public record FileSet(
     }
 
     /** What a file's page has of its origin. */
-    @Nullable
-    Provenance packedProvenance(long id) {
+    public @Nullable Provenance packedProvenance(long id) {
         return pageOf(id) instanceof FilePage page ? page.files().provenance(page.placeOf(id)) : null;
     }
 

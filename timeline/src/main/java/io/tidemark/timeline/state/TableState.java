@@ -71,9 +71,15 @@ public record TableState(
         return header.schema();
     }
 
-    /** The columns by which a row's doubted deletes are decided. */
+    /** The columns by which a row's doubted deletes are decided. A followed table's tail may also have others. */
     public List<Column> deleteKey() {
-        return Objects.requireNonNullElse(tail.log().sourceKey(), schema().keyColumns());
+        if (tail.log().sourceKey() instanceof List<Column> doubted) {
+            return doubted;
+        }
+        TreePMap<Long, SourceKey> keys = tail.ofSource().keys();
+        return keys.isEmpty()
+                ? schema().keyColumns()
+                : keys.firstEntry().getValue().columns();
     }
 
     public TablePaths paths() {
@@ -215,6 +221,13 @@ public record TableState(
             return null;
         }
         return following.provenances().get(fileId) instanceof Provenance loose ? loose : files.packedProvenance(fileId);
+    }
+
+    /** As {@link #provenanceOf}, and also for a removed file that the tail may still reach. */
+    public @Nullable Provenance provenanceForTail(long fileId) {
+        return tail.ofSource().departed().get(fileId) instanceof SourceTail.Departed gone
+                ? gone.provenance()
+                : provenanceOf(fileId);
     }
 
     public TableState with(FileSet otherFiles, TreePMap<Long, Index> otherIndexes) {

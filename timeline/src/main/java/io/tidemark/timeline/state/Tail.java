@@ -3,6 +3,7 @@ package io.tidemark.timeline.state;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tidemark.core.Since;
 import io.tidemark.format.tail.PartKeys;
 import java.util.Collection;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.pcollections.TreePMap;
  * @param commits by instant, those that some file is not yet settled past
  * @param foldedThrough with {@code foldedFileIds}, how far version 0.1.0 had brought the vectors of all files below that id
  * @param keysMoved when some commits' keys last went to other objects
+ * @param source null if it is empty
  */
 @JsonIgnoreProperties({"packs", "begunThrough"})
 public record Tail(
@@ -25,11 +27,21 @@ public record Tail(
         @JsonProperty("settledThrough") long foldedThrough,
         @JsonProperty("settledFileIds") long foldedFileIds,
         DeleteLog log,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Stamp keysMoved) {
-    static final Tail EMPTY = new Tail(TreePMap.empty(), 0, 0, 0, DeleteLog.empty(0, 0), null);
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Stamp keysMoved,
+        @Since(6) @Nullable SourceTail source) {
+    static final Tail EMPTY = new Tail(TreePMap.empty(), 0, 0, 0, DeleteLog.empty(0, 0), null, null);
 
     public Tail {
         log = Objects.requireNonNullElse(log, DeleteLog.empty(foldedThrough, foldedFileIds));
+        source = SourceTail.EMPTY.equals(source) ? null : source;
+    }
+
+    public SourceTail ofSource() {
+        return Objects.requireNonNullElse(source, SourceTail.EMPTY);
+    }
+
+    public Tail with(SourceTail changed) {
+        return new Tail(commits, keyCount, foldedThrough, foldedFileIds, log, keysMoved, changed);
     }
 
     /** The commits after one instant and up to another. */
@@ -77,7 +89,7 @@ public record Tail(
     }
 
     public Tail withCommits(TreePMap<Long, TailCommit> all, long theirKeys) {
-        return new Tail(all, theirKeys, foldedThrough, foldedFileIds, log, keysMoved);
+        return new Tail(all, theirKeys, foldedThrough, foldedFileIds, log, keysMoved, source);
     }
 
     /** Leaves out the commits that have left the tail meanwhile. */
@@ -86,7 +98,7 @@ public record Tail(
         for (TailCommit commit : moved) {
             all = all.containsKey(commit.instant()) ? all.plus(commit.instant(), commit) : all;
         }
-        return new Tail(all, keyCount, foldedThrough, foldedFileIds, log, now);
+        return new Tail(all, keyCount, foldedThrough, foldedFileIds, log, now, source);
     }
 
     /** Lets go of the commits that the log no longer needs. */
@@ -100,11 +112,19 @@ public record Tail(
                 foldedThrough,
                 foldedFileIds,
                 changed,
-                keysMoved);
+                keysMoved,
+                ofSource().after(changed.keptAfter()));
+    }
+
+    /** With no commit left, no round is needed to settle the files below an id through an instant. Folding goes only that far. */
+    public Tail settledIfEmpty(long instant, long fileIds) {
+        return commits.isEmpty()
+                ? with(new DeleteLog(instant, fileIds, instant, TreePMap.empty(), log.runs(), log.sourceKey()))
+                : this;
     }
 
     public Tail folded(long through, long fileIds) {
-        return new Tail(commits, keyCount, through, fileIds, log, keysMoved);
+        return new Tail(commits, keyCount, through, fileIds, log, keysMoved, source);
     }
 
     DataFile current(DataFile file) {

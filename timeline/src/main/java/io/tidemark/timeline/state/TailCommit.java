@@ -1,13 +1,37 @@
 package io.tidemark.timeline.state;
 
+import io.tidemark.core.Since;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.tail.PartKeys;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** The keys that one commit wrote or deleted, in part order. */
-public record TailCommit(long instant, List<KeysRef> parts) {
+/**
+ * The keys that one commit wrote or deleted, in part order.
+ *
+ * @param scopes of each part, if it is a source's commit. Otherwise a part supersedes all earlier rows.
+ */
+public record TailCommit(
+        long instant,
+        List<KeysRef> parts,
+        @Since(6) @Nullable List<DeleteScope> scopes) {
+    public TailCommit(long instant, List<KeysRef> parts) {
+        this(instant, parts, null);
+    }
+
+    public TailCommit withEach(UnaryOperator<KeysRef> part) {
+        return new TailCommit(instant, parts.stream().map(part).toList(), scopes);
+    }
+
+    /** For a source's commit. */
+    public DeleteScope scopeOf(int part) {
+        return Objects.requireNonNull(scopes).get(part);
+    }
+
     /** Those that have keys, in write order. */
     public static List<PartKeys> partsOf(Collection<TailCommit> commits) {
         List<PartKeys> parts = new ArrayList<>();
