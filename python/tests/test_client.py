@@ -241,6 +241,16 @@ class ClientTest(unittest.TestCase):
             self.through(lose_reply()).create_index("text", ["text"], include=["id"]).wait()["include"], ["id"]
         )
 
+    def test_several_indexes_have_one_plan_even_if_the_reply_is_lost(self):
+        self.numbers(3)
+        made = self.through(lose_reply()).create_indexes(
+            [{"name": "text", "columns": ["text"], "include": ["id"]}, {"name": "pair", "columns": ("text", "id")}]
+        )
+        self.assertEqual(len({index.wait()["plan_instant"] for index in made}), 1)
+        with self.raises("exists"):
+            self.table.create_indexes([{"name": "new", "columns": ["id"]}, {"name": "pair", "columns": ["id"]}])
+        self.assertCountEqual(self.index_names(), ["id", "text", "pair"])
+
     def test_a_repeat_does_not_bring_back_a_dropped_index(self):
         self.numbers(3)
         with self.raises("unavailable"):

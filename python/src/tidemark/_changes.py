@@ -5,7 +5,7 @@ it is stale. A repeat names a newer state, so it must first see that it would no
 """
 
 import secrets
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 
 from ._errors import TidemarkError
 from ._servers import Server, Servers
@@ -15,16 +15,17 @@ from ._types import TableInfo
 SPARE_EVENTS = 1000
 
 
-def create_index(servers: Servers, table_path: str, name: str, definition: Mapping[str, object]) -> None:
+def create_indexes(servers: Servers, table_path: str, names: Sequence[str], body: Mapping[str, object]) -> None:
     tag = {"Tidemark-Request": secrets.token_hex(16)}
 
     def attempt(server: Server, first: TableInfo, now: TableInfo) -> None:
-        if _plan_instant(now, name) is None and _may_have_dropped(server, table_path, name, first, now):
-            raise TidemarkError(
-                "unavailable",
-                f"Index '{name}' may have been made and dropped. Look at the table before you repeat this.",
-            )
-        server.call("POST", f"{table_path}/indexes", {"name": name, **definition}, tag | _seen(now))
+        for name in names:
+            if _plan_instant(now, name) is None and _may_have_dropped(server, table_path, name, first, now):
+                raise TidemarkError(
+                    "unavailable",
+                    f"Index '{name}' may have been made and dropped. Look at the table before you repeat this.",
+                )
+        server.call("POST", f"{table_path}/indexes", body, tag | _seen(now))
 
     _repeat(servers, table_path, attempt)
 

@@ -2,10 +2,10 @@ from collections.abc import Sequence
 from typing import Literal, Self
 from urllib.parse import quote
 
-from ._changes import create_index
+from ._changes import create_indexes
 from ._index import Index
 from ._servers import Servers
-from ._types import TableInfo
+from ._types import IndexDefinition, TableInfo
 
 
 class Table:
@@ -34,13 +34,20 @@ class Table:
     ) -> Index:
         """Starts a build and returns at once."""
         definition = {
+            "name": name,
             "columns": columns,
             "include": include or None,
             "layout": layout,
             "max_rows_per_second": max_rows_per_second,
         }
-        create_index(self._servers, self._path, name, definition)
+        create_indexes(self._servers, self._path, [name], definition)
         return self.index(name)
+
+    def create_indexes(self, definitions: Sequence[IndexDefinition]) -> list[Index]:
+        """Starts all of the builds or none. They have one plan, and share a pass over the table's files."""
+        names = [definition["name"] for definition in definitions]
+        create_indexes(self._servers, self._path, names, {"indexes": definitions})
+        return [self.index(name) for name in names]
 
 
 class Client:

@@ -22,6 +22,17 @@ class ReadOptions(Version, total=False):
     after: str | None
 
 
+class _IndexOptions(TypedDict, total=False):
+    include: Sequence[str]
+    layout: Literal["sorted", "hash"]
+    max_rows_per_second: int
+
+
+class IndexDefinition(_IndexOptions):
+    name: str
+    columns: Sequence[str]
+
+
 class Column(TypedDict):
     name: str
     type: str

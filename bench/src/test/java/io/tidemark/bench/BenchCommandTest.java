@@ -96,7 +96,12 @@ class BenchCommandTest {
 
         JsonNode busy = run(tiny + " --load ingest");
 
-        assertThat(busy.at("/runs/1/take_in/percent_read").asDouble()).isStrictlyBetween(0.0, 0.5);
+        // The server takes these few files in by itself, and the workers have begun to build before it replies.
+        assertThat(100
+                        * busy.at("/runs/1/take_in/jobs/Servers/bytes").asDouble()
+                        / busy.at("/bytes").asDouble())
+                .isStrictlyBetween(0.0, 0.5);
+        assertThat(busy.at("/runs/1/job/percent_read").asDouble()).isPositive();
         assertThat(busy.at("/runs")).hasSize(2).allSatisfy(run -> {
             assertThat(run.at("/commits/passed").asInt()).isPositive();
             assertThat(run.at("/verified/1/rows")).isEqualTo(run.at("/checked/live_rows"));

@@ -239,6 +239,22 @@ class CommandsTest {
     }
 
     @Test
+    void anImportBuildsItsIndexesWithOnePlanAndCanBeRunAgain() throws IOException {
+        Path source = Files.createDirectories(folder.resolve("lake/indexed/day=1"));
+        Files.write(source.resolve("a.parquet"), PlainFile.of(1, 1));
+        shell.fails(ExitCode.INVALID, "import indexed lake/indexed --index id --index nowhere", "nowhere");
+        shell.fails(ExitCode.NOT_FOUND, "table show indexed", "indexed");
+
+        shell.ok("import indexed lake/indexed --index id --index day,id");
+        List<JsonNode> plans = shell.ok("index list indexed --json").json().findValues("plan_instant");
+        assertThat(plans).hasSize(2).containsOnly(plans.getFirst());
+        Files.write(source.resolve("b.parquet"), PlainFile.of(2, 2));
+        shell.ok("import indexed lake/indexed --index id --index day");
+        assertThat(shell.rows("lookup indexed day 1 --columns id")).containsExactlyInAnyOrder("1", "2");
+        assertThat(shell.rows("lookup indexed id 2 --columns id")).containsExactly("2");
+    }
+
+    @Test
     void aRepeatedImportOfAWholeTableGetsItsFirstInstant() throws IOException {
         Path source = Files.createDirectories(folder.resolve("lake/whole"));
         Files.write(source.resolve("a.parquet"), PlainFile.of(1, 1));

@@ -40,6 +40,12 @@ public record IndexDefinition(
         return new IndexDefinition(name, columns, layout, maxRowsPerSecond, List.of(names));
     }
 
+    /** Adds the field {@code indexes} to the body of a request, unless there are none. */
+    public static ObjectNode listIn(ObjectNode body, List<IndexDefinition> definitions) {
+        definitions.forEach(definition -> body.withArrayProperty("indexes").add(definition.json()));
+        return body;
+    }
+
     ObjectNode json() {
         ObjectNode json = Json.object().put("name", name).putPOJO("columns", columns);
         if (!include.isEmpty()) {

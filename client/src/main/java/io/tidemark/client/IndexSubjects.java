@@ -12,21 +12,24 @@ final class IndexSubjects {
 
     private IndexSubjects() {}
 
-    /** No index of the name has been dropped, which may have been the one that an earlier attempt made. */
-    static LastSeen.Subject notDropped(Table table, String name) {
+    /** No index of these names has been dropped, which may have been the one that an earlier attempt made. */
+    static LastSeen.Subject notDropped(Table table, List<String> names) {
         return (first, now) -> {
             if (now == first) {
                 return;
             }
             List<TimelineEvent> events = table.timeline(Math.toIntExact(now - first + SPARE_EVENTS));
-            boolean dropped = events.stream()
-                    .anyMatch(event -> event.instant() > first
-                            && event.kind().equals("drop_index")
-                            && name.equals(event.detail()));
             boolean unseen = !events.isEmpty() && events.get(0).instant() > first + 1;
-            if ((dropped || unseen)
-                    && table.indexes().stream().noneMatch(index -> index.name().equals(name))) {
-                throw new LastSeen.Overtaken("an index '" + name + "' may have been dropped meanwhile");
+            for (String name : names) {
+                boolean dropped = events.stream()
+                        .anyMatch(event -> event.instant() > first
+                                && event.kind().equals("drop_index")
+                                && name.equals(event.detail()));
+                if ((dropped || unseen)
+                        && table.indexes().stream()
+                                .noneMatch(index -> index.name().equals(name))) {
+                    throw new LastSeen.Overtaken("an index '" + name + "' may have been dropped meanwhile");
+                }
             }
         };
     }

@@ -171,10 +171,18 @@ public final class Table {
 
     /** Starts a build and returns at once. Throws {@code exists} if the name is in use. */
     public Index createIndex(IndexDefinition definition) {
-        Index index = index(definition.name());
-        LastSeen seen = new LastSeen(this, IndexSubjects.notDropped(this, definition.name()));
-        alter(Call.post(path + "/indexes", definition.json()).tagged(), seen);
-        return index;
+        return create(List.of(definition), definition.json()).get(0);
+    }
+
+    /** As {@link #createIndex}, for all or none. They have one plan, and share a pass over the table's files. */
+    public List<Index> createIndexes(List<IndexDefinition> definitions) {
+        return create(definitions, IndexDefinition.listIn(Json.object(), definitions));
+    }
+
+    private List<Index> create(List<IndexDefinition> definitions, ObjectNode body) {
+        List<String> names = definitions.stream().map(IndexDefinition::name).toList();
+        alter(Call.post(path + "/indexes", body).tagged(), new LastSeen(this, IndexSubjects.notDropped(this, names)));
+        return names.stream().map(this::index).toList();
     }
 
     /** A handle; no request is made. */

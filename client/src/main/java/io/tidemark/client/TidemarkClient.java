@@ -147,7 +147,13 @@ public final class TidemarkClient implements AutoCloseable {
      * @param retention how long older snapshots stay readable; null for the default
      */
     public Table follow(String name, String catalog, String source, @Nullable Duration retention) {
-        return follow(name, Json.object().put("catalog", catalog).put("source", source), retention);
+        return follow(name, catalog, source, retention, List.of());
+    }
+
+    /** The same, and the builds of these indexes have begun when it returns. */
+    public Table follow(
+            String name, String catalog, String source, @Nullable Duration retention, List<IndexDefinition> indexes) {
+        return follow(name, Json.object().put("catalog", catalog).put("source", source), retention, indexes);
     }
 
     /**
@@ -157,7 +163,7 @@ public final class TidemarkClient implements AutoCloseable {
      * @param retention how long older versions stay readable; null for the default
      */
     public Table followDelta(String name, String uri, @Nullable Duration retention) {
-        return follow(name, Json.object().put("delta", uri), retention);
+        return followDelta(name, uri, retention, null, List.of());
     }
 
     /**
@@ -166,11 +172,22 @@ public final class TidemarkClient implements AutoCloseable {
      * @param zone the one that the source's writers have used
      */
     public Table followDelta(String name, String uri, @Nullable Duration retention, ZoneId zone) {
-        return follow(name, Json.object().put("delta", uri).put("zone", zone.getId()), retention);
+        return followDelta(name, uri, retention, zone, List.of());
     }
 
-    private Table follow(String name, ObjectNode source, @Nullable Duration retention) {
-        ObjectNode body = source.put("table", name);
+    /** The same, with or without a zone, and the builds of these indexes have begun when it returns. */
+    public Table followDelta(
+            String name,
+            String uri,
+            @Nullable Duration retention,
+            @Nullable ZoneId zone,
+            List<IndexDefinition> indexes) {
+        ObjectNode source = Json.object().put("delta", uri);
+        return follow(name, zone == null ? source : source.put("zone", zone.getId()), retention, indexes);
+    }
+
+    private Table follow(String name, ObjectNode source, @Nullable Duration retention, List<IndexDefinition> indexes) {
+        ObjectNode body = IndexDefinition.listIn(source.put("table", name), indexes);
         if (retention != null) {
             body.put("retain_seconds", retention.toSeconds());
         }

@@ -978,7 +978,7 @@ class DeltaFollowingTest {
 
     private void followIn(String zone) {
         new NewFollowers(node, server)
-                .create("t", SourceName.ofDelta(PLACE), Retention.DEFAULT, ZoneId.of(zone), Caller.PRESENT);
+                .create("t", SourceName.ofDelta(PLACE), Retention.DEFAULT, ZoneId.of(zone), List.of(), Caller.PRESENT);
     }
 
     private Sources sources(ObjectStore seen) {

@@ -49,6 +49,44 @@ class IndexesTest {
         cluster.close();
     }
 
+    @Test
+    void severalIndexesAreMadeAllOrNoneWithOnePlan() {
+        Api table = server.createTable("several", "'key': ['id']", "id string", "town string");
+        table.write("id,town\na,Ayr\nb,Bath\n");
+        String both = "{'indexes': [{'name': 'id', 'columns': ['id']}, {'name': '%s', 'columns': ['%s']}]}";
+        assertThat(table.post("/indexes", both.formatted("town", "nowhere")).fails(400, "invalid"))
+                .contains("nowhere");
+        assertThat(table.post("/indexes", both.formatted("id", "town")).fails(400, "invalid"))
+                .contains("two have the name 'id'");
+        assertThat(table.post("/indexes", "{'indexes': []}").fails(400, "invalid"))
+                .contains("at least one");
+        assertThat(table.get("/indexes").json().path("indexes")).isEmpty();
+
+        Api request = table.tagged();
+        JsonNode made =
+                request.post("/indexes", both.formatted("town", "town")).json().path("indexes");
+        assertThat(made.findValuesAsText("name")).containsExactly("id", "town");
+        assertThat(made.at("/0/plan_instant")).isEqualTo(made.at("/1/plan_instant"));
+        assertThat(made.findValues("plan")).hasSize(2).allMatch(JsonNode::isNumber);
+        assertThat(request.post("/indexes", both.formatted("town", "town"))
+                        .json()
+                        .findValues("plan_instant"))
+                .isEqualTo(made.findValues("plan_instant"));
+        assertThat(table.post("/indexes", both.formatted("other", "town")).fails(409, "exists"))
+                .contains("'id'");
+        table.awaitOutcome("id");
+        table.awaitOutcome("town");
+        assertThat(table.lookup("id", "{'equals': 'a'}").column("town")).containsExactly("Ayr");
+        assertThat(table.lookup("town", "{'equals': 'Bath'}").column("id")).containsExactly("b");
+
+        table.asSeenNow().delete("/indexes/town").json();
+        assertThat(request.asSeenNow()
+                        .post("/indexes", both.formatted("town", "town"))
+                        .fails(404, "not_found"))
+                .contains("dropped since");
+        assertThat(table.get("/indexes").json().findValuesAsText("name")).containsExactly("id");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             id       | {'equals': 'b'}                                | b

@@ -166,6 +166,11 @@ public final class Rig implements AutoCloseable {
                 .sum();
     }
 
+    /** The nodes of another release may take only one index in a request. */
+    public boolean plansIndexesTogether() {
+        return options.release == null;
+    }
+
     public Map<String, Object> describe() {
         Map<String, Object> facts = new LinkedHashMap<>();
         facts.put("store", local == null ? "given" : options.minio ? "minio" : "folder");

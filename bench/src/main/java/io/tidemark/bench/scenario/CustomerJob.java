@@ -16,6 +16,7 @@ import io.tidemark.bench.traffic.IndexKind;
 import io.tidemark.bench.traffic.Ingest;
 import io.tidemark.bench.traffic.Lookups;
 import io.tidemark.bench.workload.Workload;
+import io.tidemark.client.IndexDefinition;
 import io.tidemark.client.Table;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
@@ -202,7 +203,10 @@ public final class CustomerJob implements AutoCloseable {
         Trial trial = new Trial(rig, workload, settings, takeIn.get());
         Step takenIn = meter.read();
         CustomerMeter buildMeter = new CustomerMeter(rig, s3, lake);
-        IndexBuild.Result built = new IndexBuild(trial, BOTH, 0).awaitReady();
+        IndexBuild.Result built = (rig.plansIndexesTogether()
+                        ? new IndexBuild(trial, BOTH)
+                        : new IndexBuild(trial, BOTH, 0))
+                .awaitReady();
         Step builds = buildMeter.read();
         Step job = meter.read();
         Window duringJob = Window.since(start);
@@ -254,8 +258,9 @@ public final class CustomerJob implements AutoCloseable {
     private Supplier<Trial.Opening> prepareToImport() {
         IntFunction<String> writeBatch = lake.sparkBatches(workload);
         return () -> {
-            Trial.Opening opening =
-                    Trial.imported(rig, workload, settings, () -> rig.client().filesAt(lake.folderUri()), writeBatch);
+            Trial.Opening opening = rig.plansIndexesTogether()
+                    ? Trial.importedWhole(rig, workload, settings, lake.folderUri(), indexesOfTheTakeIn(), writeBatch)
+                    : Trial.imported(rig, workload, settings, () -> rig.client().filesAt(lake.folderUri()), writeBatch);
             startWriters(opening.ingest(), opening.judge());
             return opening;
         };
@@ -276,7 +281,8 @@ public final class CustomerJob implements AutoCloseable {
         }
         return () -> {
             long start = System.nanoTime();
-            Table table = rig.client().follow("shipments", ImitatedS3.CATALOG, followed.name(), times.retention());
+            Table table = rig.client()
+                    .follow("shipments", ImitatedS3.CATALOG, followed.name(), times.retention(), indexesOfTheTakeIn());
             double seconds = Window.since(start).seconds();
             rig.console().say("Began to follow %s in %.1f s", followed.name(), seconds);
             return new Trial.Opening(
@@ -287,6 +293,12 @@ public final class CustomerJob implements AutoCloseable {
                     ingest,
                     judge);
         };
+    }
+
+    private List<IndexDefinition> indexesOfTheTakeIn() {
+        return rig.plansIndexesTogether()
+                ? BOTH.stream().map(kind -> kind.definition(workload.shape())).toList()
+                : List.of();
     }
 
     private void keepUp(SourceTable followed) {

@@ -43,15 +43,24 @@ final class IndexBuild {
 
     /** @param maxRowsPerSecond for each index; zero for no limit */
     IndexBuild(Trial trial, List<IndexKind> kinds, long maxRowsPerSecond) {
+        this(trial, kinds);
+        List<IndexDefinition> definitions = kinds.stream()
+                .map(kind -> kind.definition(trial.workload().shape()))
+                .map(definition -> maxRowsPerSecond > 0 ? definition.maxRowsPerSecond(maxRowsPerSecond) : definition)
+                .toList();
+        if (trial.rig().plansIndexesTogether()) {
+            trial.table().createIndexes(definitions);
+        } else {
+            trial.rig().scheduler().map(definitions, definitions.size(), trial.table()::createIndex);
+        }
+    }
+
+    /** For builds that the take-in has just begun. */
+    IndexBuild(Trial trial, List<IndexKind> kinds) {
         this.trial = trial;
         this.kinds = kinds;
         this.meter = trial.rig().meter();
         this.startNanos = System.nanoTime();
-        trial.rig().scheduler().map(kinds, kinds.size(), kind -> {
-            IndexDefinition definition = kind.definition(trial.workload().shape());
-            return trial.table()
-                    .createIndex(maxRowsPerSecond > 0 ? definition.maxRowsPerSecond(maxRowsPerSecond) : definition);
-        });
     }
 
     UsageMeter meter() {

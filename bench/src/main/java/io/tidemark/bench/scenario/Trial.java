@@ -18,7 +18,9 @@ import io.tidemark.bench.traffic.QuestionMix;
 import io.tidemark.bench.workload.TableShape;
 import io.tidemark.bench.workload.Traffic;
 import io.tidemark.bench.workload.Workload;
+import io.tidemark.client.IndexDefinition;
 import io.tidemark.client.Table;
+import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import java.time.Duration;
@@ -117,9 +119,42 @@ public final class Trial implements AutoCloseable {
         Table table = rig.client()
                 .createTable(name, workload.rows().columns(), workload.shape().keyColumns(), settings.retention());
         long start = System.nanoTime();
-        Ledger ledger = new Ledger(table.importFiles("import", uris.get()).instantOrThrow());
-        double seconds = Window.since(start).seconds();
-        rig.console().say("Imported the files into %s in %.1f s", name, seconds);
+        long instant = table.importFiles("import", uris.get()).instantOrThrow();
+        return opening(rig, workload, table, instant, start, writeBatch);
+    }
+
+    /** As the command {@code import} does it: one request makes the table and begins the builds. */
+    static Opening importedWhole(
+            Rig rig,
+            Workload workload,
+            Settings settings,
+            String folder,
+            List<IndexDefinition> indexes,
+            IntFunction<String> writeBatch) {
+        String name = "shipments_" + rig.scheduler().uniqueName().substring(0, 8);
+        ObjectNode request =
+                Json.object().put("table", name).put("source", folder).put("format", "parquet");
+        request.putObject("properties")
+                .put("tidemark.key", String.join(",", workload.shape().keyColumns()))
+                .put(
+                        "tidemark.retain-seconds",
+                        String.valueOf(settings.retention().toSeconds()));
+        long start = System.nanoTime();
+        JsonNode reply = rig.client().post("/v1/imports", IndexDefinition.listIn(request, indexes));
+        return opening(
+                rig,
+                workload,
+                rig.client().table(name),
+                reply.required("instant").asLong(),
+                start,
+                writeBatch);
+    }
+
+    private static Opening opening(
+            Rig rig, Workload workload, Table table, long instant, long startNanos, IntFunction<String> writeBatch) {
+        Ledger ledger = new Ledger(instant);
+        double seconds = Window.since(startNanos).seconds();
+        rig.console().say("Imported the files into %s in %.1f s", table.name(), seconds);
         Destination destination = new OwnTable(rig.scheduler(), table, workload, writeBatch);
         Ingest ingest = new Ingest(rig.scheduler(), destination, workload, ledger);
         return new Opening(table, seconds, Instants.of(table), ledger, ingest, judgeFor(rig));

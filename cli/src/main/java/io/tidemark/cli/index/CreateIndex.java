@@ -73,8 +73,7 @@ final class CreateIndex extends TableBoundCommand {
 
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
-        String chosen =
-                name == null ? columns.stream().map(CreateIndex::inName).collect(Collectors.joining("_")) : name;
+        String chosen = name == null ? nameFor(columns) : name;
         long start = System.nanoTime();
         Index index = table.createIndex(new IndexDefinition(chosen, columns, layout, maxRowsPerSecond, include));
         String names = table.name() + " " + chosen;
@@ -102,6 +101,10 @@ final class CreateIndex extends TableBoundCommand {
         if (onKey) {
             tellDuplicates(counted.duplicateKeys(), names);
         }
+    }
+
+    static String nameFor(List<String> terms) {
+        return terms.stream().map(CreateIndex::inName).collect(Collectors.joining("_"));
     }
 
     private static String inName(String term) {

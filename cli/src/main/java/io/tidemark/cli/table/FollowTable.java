@@ -3,6 +3,7 @@ package io.tidemark.cli.table;
 import io.tidemark.cli.common.Durations;
 import io.tidemark.cli.common.TableBoundCommand;
 import io.tidemark.cli.common.Words;
+import io.tidemark.cli.index.NewIndexOptions;
 import io.tidemark.cli.index.TakeInBar;
 import io.tidemark.client.Table;
 import io.tidemark.client.TableInfo;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -25,7 +27,7 @@ import picocli.CommandLine.Parameters;
             "The cluster must have been started with --allow for the table's files, and for Iceberg with --catalog."
         },
         footer = {
-            "  tidemark follow parcels lake.logistics.parcels",
+            "  tidemark follow parcels lake.logistics.parcels --index id --index postcode",
             "  tidemark follow parcels --delta s3://lake/parcels"
         })
 public final class FollowTable extends TableBoundCommand {
@@ -52,11 +54,14 @@ public final class FollowTable extends TableBoundCommand {
             description = "How long older snapshots stay readable, unless the source expires them first. Default: 1h.")
     private @Nullable Duration retention;
 
+    @Mixin
+    private NewIndexOptions indexes;
+
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
-        TableInfo info = new TakeInBar(client, terminal())
-                .during("/v1/follows/", table.name(), () -> follow(client, table.name()))
-                .info();
+        new TakeInBar(client, terminal()).during("/v1/follows/", table.name(), () -> follow(client, table.name()));
+        indexes.awaitReady(table, terminal());
+        TableInfo info = table.info();
         report(info, () -> {
             terminal()
                     .println(Words.printable("Table " + info.name() + " follows " + (delta == null ? source : delta)
@@ -73,9 +78,7 @@ public final class FollowTable extends TableBoundCommand {
             String uri = Locations.hasScheme(delta)
                     ? delta
                     : Locations.withoutDots(Path.of(delta)).toUri().toString();
-            return zone == null
-                    ? client.followDelta(name, uri, retention)
-                    : client.followDelta(name, uri, retention, zone);
+            return client.followDelta(name, uri, retention, zone, indexes.definitions());
         }
         if (delta != null || source == null) {
             throw ErrorCode.INVALID.error("Give either CATALOG.NAMESPACE.NAME or --delta URI");
@@ -87,6 +90,6 @@ public final class FollowTable extends TableBoundCommand {
         if (parts.length < 2 || !parts[1].contains(".")) {
             throw ErrorCode.INVALID.error("Invalid source '" + source + "'. Write it as CATALOG.NAMESPACE.NAME.");
         }
-        return client.follow(name, parts[0], parts[1], retention);
+        return client.follow(name, parts[0], parts[1], retention, indexes.definitions());
     }
 }

@@ -3,9 +3,11 @@ package io.tidemark.cli.write;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cli.common.Words;
+import io.tidemark.cli.index.NewIndexOptions;
 import io.tidemark.cli.index.TakeInBar;
 import io.tidemark.cli.table.NewTableOptions;
 import io.tidemark.client.CommitOutcome;
+import io.tidemark.client.IndexDefinition;
 import io.tidemark.client.Table;
 import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
@@ -17,7 +19,6 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
@@ -32,7 +33,7 @@ import picocli.CommandLine.Parameters;
             "A table that does not exist is created with the files' columns. One that exists gets a folder's new files. The files must lie in a place that the cluster was started with --allow for."
         },
         footer = {
-            "  tidemark import parcels ./parcels --key id",
+            "  tidemark import parcels ./parcels --key id --index id --index postcode",
             "  tidemark import parcels s3://lake/parcels/",
             "  tidemark import parcels s3://lake/db/parcels/metadata/00042-5f3c.metadata.json"
         })
@@ -57,8 +58,19 @@ public final class ImportCommand extends CommittingCommand {
     @Mixin
     private NewTableOptions options;
 
+    @Mixin
+    private NewIndexOptions indexes;
+
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
+        importFiles(client, table);
+        if (!indexes.definitions().isEmpty()) {
+            indexes.createMissing(table, table.info());
+            indexes.awaitReady(table, terminal());
+        }
+    }
+
+    private void importFiles(TidemarkClient client, Table table) throws IOException {
         boolean create = !client.tableNames().contains(table.name());
         List<String> uris = filesAt(
                 place -> create ? client.filesAt(place) : client.newFilesAt(place, table.name(), unverified::add));
@@ -141,23 +153,22 @@ public final class ImportCommand extends CommittingCommand {
     /** The server reads its schema, its deletes and the values in its paths, and makes the table in one step. */
     private CommitOutcome importWhole(TidemarkClient client, Table table, String format, String requestId) {
 
-        Map<String, Object> request = Map.of(
-                "table",
-                table.name(),
-                "source",
-                places.size() == 1
-                        ? uriOf(places.getFirst())
-                        : places.stream().map(this::uriOf).toList(),
-                "format",
-                format,
-                "properties",
-                options.asProperties(),
-                "request_id",
-                requestId,
-                "upsert",
-                upsert);
+        ObjectNode request = Json.object()
+                .put("table", table.name())
+                .putPOJO(
+                        "source",
+                        places.size() == 1
+                                ? uriOf(places.getFirst())
+                                : places.stream().map(this::uriOf).toList())
+                .put("format", format)
+                .putPOJO("properties", options.asProperties())
+                .put("request_id", requestId)
+                .put("upsert", upsert);
+        List<IndexDefinition> wanted = indexes.definitions();
         try {
-            JsonNode reply = client.post("/iceberg/imports", request);
+            // Servers of 0.5.0 have only the first route.
+            JsonNode reply = client.post(
+                    wanted.isEmpty() ? "/iceberg/imports" : "/v1/imports", IndexDefinition.listIn(request, wanted));
             return new CommitOutcome.Done(
                     reply.path("instant").asLong(), reply.path("repeated").asBoolean());
         } catch (TidemarkException e) {

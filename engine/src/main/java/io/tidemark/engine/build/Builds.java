@@ -1,13 +1,16 @@
 package io.tidemark.engine.build;
 
 import io.tidemark.engine.job.Term;
+import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.change.IndexesPlanned;
 import io.tidemark.timeline.change.LockTimed;
 import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Plans a table's indexes, and runs a {@link Build} for each that is building, also one that an earlier term began. */
@@ -27,18 +30,23 @@ public final class Builds {
         term.changes().watch(this::startMissing);
     }
 
-    /** The first locked step. Returns the index's id. */
-    public long plan(IndexPlanned plan) {
+    /** The first locked step. Returns the plan's instant. */
+    public long plan(List<IndexPlanned> plans) {
         Runnable arrived = passes.expect();
         Outcome planned;
         try {
-            planned = term.record(plan);
+            planned = term.record(IndexesPlanned.of(
+                    plans.stream().map(IndexPlanned::withDefaultLayout).toList()));
             startMissing();
         } finally {
             arrived.run();
         }
         if (planned.recorded()) {
-            term.record(LockTimed.of(planned.instant(), LockTimed.Step.PLAN, planned.lockTime()));
+            List<Change> times = plans.stream()
+                    .map(plan -> planned.state().index(plan.name()).id())
+                    .<Change>map(id -> LockTimed.of(id, LockTimed.Step.PLAN, planned.lockTime()))
+                    .toList();
+            term.sequencer().submitTogether(times, Duration.ZERO).forEach(term.scheduler()::await);
         }
         return planned.instant();
     }

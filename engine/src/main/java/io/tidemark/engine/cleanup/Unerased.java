@@ -26,6 +26,7 @@ import io.tidemark.timeline.change.FilesSummed;
 import io.tidemark.timeline.change.IndexLimited;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.IndexReadied;
+import io.tidemark.timeline.change.IndexesPlanned;
 import io.tidemark.timeline.change.KeysMoved;
 import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.change.LockTimed;
@@ -82,6 +83,7 @@ public record Unerased(NodeContext node, TableState state) {
             VectorsGrown.class,
             FilesCovered.class,
             IndexPlanned.class,
+            IndexesPlanned.class,
             IndexLimited.class,
             IndexReadied.class,
             BackfillDivided.class,

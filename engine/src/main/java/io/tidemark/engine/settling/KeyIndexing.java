@@ -30,7 +30,7 @@ public record KeyIndexing(Term term, Builds builds) {
         TableState state = term.state();
         long rows = state.files().live().rows() + ROWS_PER_KEY * state.tail().keyCount();
         Optional<IndexPlanned> plan = planFor(state, rows, term.node());
-        plan.ifPresent(builds::plan);
+        plan.map(List::of).ifPresent(builds::plan);
         return plan.isPresent();
     }
 

@@ -13,6 +13,7 @@ import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.CountRejections;
 import io.tidemark.engine.command.CreateIndex;
+import io.tidemark.engine.command.CreateIndexes;
 import io.tidemark.engine.command.DeleteWhere;
 import io.tidemark.engine.command.DropIndex;
 import io.tidemark.engine.command.DropTable;
@@ -109,6 +110,7 @@ public final class WireTypes implements Smile.Subtypes {
             Repair.class,
             Settle.class,
             CreateIndex.class,
+            CreateIndexes.class,
             LimitIndex.class,
             AbortIndex.class,
             DropIndex.class,

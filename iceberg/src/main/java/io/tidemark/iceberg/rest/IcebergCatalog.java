@@ -9,7 +9,6 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.FreeName;
 import io.tidemark.engine.cluster.server.Server;
-import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.plan.RowFiles;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.ServedProperties;
@@ -33,7 +32,6 @@ import io.tidemark.iceberg.write.LoadedSnapshot;
 import io.tidemark.iceberg.write.Sender;
 import io.tidemark.iceberg.write.TableCommitter;
 import io.tidemark.timeline.log.Namespaces;
-import io.tidemark.timeline.state.DistinctKeys;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
@@ -358,12 +356,7 @@ public final class IcebergCatalog {
     private JsonNode importTable(Call call) {
         ImportRequest request = ImportRequest.of(call.json());
         call.visitor.requireMayCreate(request.table());
-        ReportedCommit.Report report = importer(call).run(request, call.caller);
-        ObjectNode reply = Json.object().put("instant", report.instant());
-        if (server.findTable(request.table()).filter(DistinctKeys::areInDoubt).isPresent()) {
-            reply.put("unchecked_keys", true);
-        }
-        return report.repeated() ? reply.put("repeated", true) : reply;
+        return importer(call).run(request, call.caller).json();
     }
 
     private TableCommitter committer(Call call) {

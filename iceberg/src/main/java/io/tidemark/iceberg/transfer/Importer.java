@@ -1,5 +1,7 @@
 package io.tidemark.iceberg.transfer;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
@@ -10,10 +12,11 @@ import io.tidemark.engine.cluster.server.FreeName;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.columns.PathColumns;
+import io.tidemark.engine.command.Command;
+import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.FooterSteps;
-import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.commit.SharedInspection;
 import io.tidemark.engine.imports.FirstImportKeys;
 import io.tidemark.engine.imports.NewPartitions;
@@ -28,7 +31,10 @@ import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.iceberg.write.TableHeaders;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.change.IndexesPlanned;
 import io.tidemark.timeline.change.SnapshotTerms;
+import io.tidemark.timeline.state.DistinctKeys;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.TableHeader;
@@ -41,6 +47,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.jspecify.annotations.Nullable;
 
@@ -58,26 +65,43 @@ public final class Importer {
         this.policy = policy;
     }
 
-    public ReportedCommit.Report run(ImportRequest request, Caller caller) {
+    /** @param repeated an earlier request with this id made the table */
+    public record Imported(long instant, boolean repeated, boolean uncheckedKeys) {
+        public JsonNode json() {
+            ObjectNode reply = Json.object().put("instant", instant);
+            if (uncheckedKeys) {
+                reply.put("unchecked_keys", true);
+            }
+            return repeated ? reply.put("repeated", true) : reply;
+        }
+    }
+
+    public Imported run(ImportRequest request, Caller caller) {
+        return run(request, List.of(), caller);
+    }
+
+    /** @param indexes are planned before the table appears */
+    public Imported run(ImportRequest request, List<IndexPlanned> indexes, Caller caller) {
         try {
             FooterSteps footers = new FooterSteps(context, policy, request.table());
             TableState state = server.createOnce(
-                    request.table(), caller, () -> forOneImport().create(request, caller, footers));
+                    request.table(), caller, () -> forOneImport().create(request, indexes, caller, footers));
             footers.delete();
-            return new ReportedCommit.Report(
+            return new Imported(
                     state.snapshots().isEmpty()
                             ? state.instant()
                             : state.snapshots().firstKey(),
-                    false);
+                    false,
+                    DistinctKeys.areInDoubt(state));
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.EXISTS || !(request.requestId() instanceof String id)) {
                 throw e;
             }
-            return server.findTable(request.table()).stream()
-                    .flatMapToLong(table -> new PastRequests(context, table).instantOf(id).stream())
-                    .mapToObj(first -> new ReportedCommit.Report(first, true))
-                    .findAny()
-                    .orElseThrow(() -> e);
+            TableState table = server.findTable(request.table()).orElseThrow(() -> e);
+            return new Imported(
+                    new PastRequests(context, table).instantOf(id).orElseThrow(() -> e),
+                    true,
+                    DistinctKeys.areInDoubt(table));
         }
     }
 
@@ -85,7 +109,7 @@ public final class Importer {
         return new Importer(context.during(TakeIn.of(context.store())), server, policy);
     }
 
-    private TableState create(ImportRequest request, Caller caller, FooterSteps footers) {
+    private TableState create(ImportRequest request, List<IndexPlanned> indexes, Caller caller, FooterSteps footers) {
         Names.check("table", request.table());
         FreeName vacancy = server.vacancy(request.table(), caller);
         String id = vacancy.newId(context.scheduler());
@@ -107,7 +131,7 @@ public final class Importer {
                             files,
                             NewPartitions.parallelFooters(context, files.getFirst()));
                 }
-                return create(request, vacancy, id, foreign);
+                return create(request, indexes, vacancy, id, foreign);
             });
         }
         Map<String, List<String>> listed = new LinkedHashMap<>();
@@ -119,6 +143,7 @@ public final class Importer {
                 FileRoom.weightOf(files),
                 () -> create(
                         request,
+                        indexes,
                         vacancy,
                         id,
                         read(
@@ -127,7 +152,8 @@ public final class Importer {
                                         .read(footers, server.board(), id, listed))));
     }
 
-    private TableState create(ImportRequest request, FreeName vacancy, String id, ForeignTable foreign) {
+    private TableState create(
+            ImportRequest request, List<IndexPlanned> indexes, FreeName vacancy, String id, ForeignTable foreign) {
         TableHeader plain =
                 TableHeaders.of(id, request.table(), foreign.schema(), foreign.lastColumnId(), request.properties());
         String pathColumns = PathColumns.adding("", foreign.files().stream().map(ForeignTable.File::binding));
@@ -138,8 +164,10 @@ public final class Importer {
             header = header.withProperties(header.properties()
                     .plusAll(InputProperties.declaring(header, header.schema().columns())));
         }
+        IndexesPlanned.check(indexes, header.atLevel(server.levelOfNewTables()));
+        List<Command> planning = indexes.isEmpty() ? List.of() : List.of(CreateIndex.of(indexes));
         if (foreign.files().isEmpty()) {
-            return server.createTable(vacancy, header, List.of());
+            return server.createTable(vacancy, header, planning);
         }
         List<ParquetSource> sources = inspect(header, foreign.files());
         boolean distinct = !request.upsert() && keysAreDistinct(request, header, sources, foreign.files());
@@ -151,7 +179,9 @@ public final class Importer {
                 catalogFiles(header, sources, foreign.files()),
                 true);
         return server.createTable(
-                vacancy, distinct ? header.noting(HeaderNote.DISTINCT_KEYS, true) : header, List.of(commit));
+                vacancy,
+                distinct ? header.noting(HeaderNote.DISTINCT_KEYS, true) : header,
+                Stream.concat(Stream.of(commit), planning.stream()).toList());
     }
 
     /** False if they are not checked. Iceberg does not enforce its identifier fields, so a table that breaks them is taken too. */

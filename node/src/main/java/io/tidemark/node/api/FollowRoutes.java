@@ -7,7 +7,6 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.NewFollowers;
 import io.tidemark.engine.cluster.server.Server;
-import io.tidemark.engine.commit.FooterSteps;
 import io.tidemark.format.schema.Values;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
@@ -15,6 +14,7 @@ import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.plan.SourceDirectory;
+import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Intake;
@@ -31,15 +31,14 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tables that follow an Iceberg table in its own catalog, or a Delta table, and the progress of take-ins. */
+/** Tables that follow an Iceberg table in its own catalog, or a Delta table. */
 record FollowRoutes(NodeContext context, Server server, SourceDirectory sources) {
     private static final Logger LOG = LoggerFactory.getLogger(FollowRoutes.class);
 
     List<Route> routes() {
         return List.of(
                 Route.json("POST", "/v1/follows", Lane.UPKEEP, this::follow),
-                Route.json("GET", "/v1/follows/{table}", Lane.LOOKUP, this::progress),
-                Route.json("GET", "/v1/imports/{table}", Lane.CONTROL, this::progressOfImport));
+                Route.json("GET", "/v1/follows/{table}", Lane.LOOKUP, this::progress));
     }
 
     /** What a followed table's description says about its source. */
@@ -93,13 +92,8 @@ record FollowRoutes(NodeContext context, Server server, SourceDirectory sources)
                                 .orElse(0L));
     }
 
-    private Object progressOfImport(Exchange exchange) {
-        FooterSteps.Progress progress = FooterSteps.progress(context, exchange.pathParameter("table"));
-        return Json.object().put("taken_files", progress.takenFiles()).put("expected_files", progress.expectedFiles());
-    }
-
     private Object follow(Exchange exchange) {
-        Fields request = exchange.fields("table", "catalog", "source", "delta", "zone", "retain_seconds");
+        Fields request = exchange.fields("table", "catalog", "source", "delta", "zone", "retain_seconds", "indexes");
         boolean delta = request.value("delta").isPresent();
         if (delta
                 == (request.value("catalog").isPresent()
@@ -117,9 +111,13 @@ record FollowRoutes(NodeContext context, Server server, SourceDirectory sources)
             throw ErrorCode.INVALID.error("Only a Delta table takes a zone, since Iceberg's partitions need none");
         }
         String name = request.text("table");
+        List<IndexPlanned> indexes =
+                IndexDefinitions.listedIn(request, IndexDefinitions.requestId(exchange, context.scheduler()));
         Caller caller = new HttpCaller(exchange);
         TableState table = server.createOnce(
-                name, caller, () -> new NewFollowers(context, server).create(name, source, retention, zone, caller));
+                name,
+                caller,
+                () -> new NewFollowers(context, server).create(name, source, retention, zone, indexes, caller));
         sources.enter(table);
         LOG.info("Table {} with id {} follows {}", table.name(), table.id(), source);
         return Views.of(server).table(table);

@@ -1,5 +1,9 @@
 package io.tidemark.node.api;
 
+import static io.tidemark.node.api.IndexDefinitions.NO_LIMIT;
+import static io.tidemark.node.api.IndexDefinitions.RATE;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.server.Server;
@@ -8,9 +12,9 @@ import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.DropIndex;
 import io.tidemark.engine.command.LimitIndex;
-import io.tidemark.format.run.Layout;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
+import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.timeline.change.IndexPlanned;
@@ -18,16 +22,14 @@ import io.tidemark.timeline.state.Index;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Indexes and their builds. */
 record IndexRoutes(Server server, Scheduler scheduler) {
     private static final Logger LOG = LoggerFactory.getLogger(IndexRoutes.class);
-    private static final String RATE = "max_rows_per_second";
-    private static final long NO_LIMIT = 0;
     private static final String WAIT = "wait_ms";
     /** A waiting request holds a place in its lane. */
     private static final long LONGEST_WAIT_MILLIS = 1000;
@@ -55,22 +57,32 @@ record IndexRoutes(Server server, Scheduler scheduler) {
     }
 
     private Object create(Exchange exchange) {
-        Fields request = exchange.fields("name", "columns", "include", "layout", RATE);
-        Optional<String> tag = new HttpCaller(exchange).requestTag();
-        IndexPlanned plan = new IndexPlanned(
-                tag.orElseGet(scheduler::uniqueName),
-                request.text("name"),
-                request.texts("columns"),
-                request.optionalText("layout").map(IndexRoutes::layout).orElse(null),
-                request.integer(RATE, 1).orElse(NO_LIMIT),
-                request.optionalTexts("include").orElse(null));
+        JsonNode body = Json.parse(exchange.bodyBytes());
+        boolean several = body.has(IndexDefinitions.LIST);
+        String requestId = IndexDefinitions.requestId(exchange, scheduler);
+        List<IndexPlanned> plans = several
+                ? IndexDefinitions.listedIn(new Fields(body, List.of(IndexDefinitions.LIST)), requestId)
+                : List.of(IndexDefinitions.of(new Fields(body, IndexDefinitions.FIELDS), requestId));
+        if (plans.isEmpty()) {
+            throw ErrorCode.INVALID.error("Invalid indexes: give at least one");
+        }
         Target target = Target.of(server, exchange);
         if (target.seen() == null) {
-            new LateCopies(server, target.table()).checkIndexCreation(plan.name(), tag);
+            LateCopies copies = new LateCopies(server, target.table());
+            plans.forEach(plan -> copies.checkIndexCreation(plan.name(), new HttpCaller(exchange).requestTag()));
         }
-        long instant = target.alter(List.of("create", plan.name(), request.texts("columns")), 0, new CreateIndex(plan));
-        LOG.info("Index {} of table {} is planned at instant {}", plan.name(), Paths.table(exchange), instant);
-        return view(exchange, plan.name());
+        List<?> copy = Stream.concat(
+                        Stream.of("create"), plans.stream().flatMap(plan -> Stream.of(plan.name(), plan.columns())))
+                .toList();
+        long instant = target.alter(copy, 0, CreateIndex.of(plans));
+        List<String> names = plans.stream().map(IndexPlanned::name).toList();
+        LOG.info(
+                "Index {} of table {} is planned at instant {}",
+                String.join(", ", names),
+                Paths.table(exchange),
+                instant);
+        List<Object> views = scheduler.map(names, names.size(), name -> view(exchange, name));
+        return several ? Map.of(IndexDefinitions.LIST, views) : views.getFirst();
     }
 
     private Object drop(Exchange exchange) {
@@ -116,13 +128,5 @@ record IndexRoutes(Server server, Scheduler scheduler) {
 
     private Object view(Exchange exchange, String name) {
         return Views.of(server).index(server.index(Paths.table(exchange), name), null);
-    }
-
-    private static Layout layout(String name) {
-        return switch (name) {
-            case "sorted" -> Layout.SORTED;
-            case "hash" -> Layout.HASH;
-            default -> throw ErrorCode.INVALID.error("Invalid layout '" + name + "': use sorted or hash");
-        };
     }
 }

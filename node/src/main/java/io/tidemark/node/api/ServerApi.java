@@ -44,6 +44,7 @@ public record ServerApi(
                         new UpkeepRoutes(context, server).routes(),
                         new IndexRoutes(server, context.scheduler()).routes(),
                         new FollowRoutes(context, server, sources).routes(),
+                        new ImportRoutes(context, server, files).routes(),
                         new ReadRoutes(server, context.scheduler()).routes(),
                         new IcebergRoutes(
                                         new IcebergCatalog(context, server), context.scheduler(), latencies, files, use)

@@ -16,6 +16,7 @@ import io.tidemark.timeline.change.IndexDropped;
 import io.tidemark.timeline.change.IndexFailed;
 import io.tidemark.timeline.change.IndexLimited;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.change.IndexesPlanned;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -126,6 +127,7 @@ record Target(
         return record instanceof TableAltered
                 || record instanceof ColumnAdded
                 || record instanceof IndexPlanned
+                || record instanceof IndexesPlanned
                 || record instanceof IndexLimited
                 || record instanceof IndexFailed
                 || record instanceof IndexDropped;

@@ -110,7 +110,7 @@ record Views(Server server, boolean hasWorkers) {
                 .put("rows_done", index.rowsDone())
                 .put("rows_merged", index.rowsMerged())
                 .put("rows_total", index.rowsTotal())
-                .put("plan_instant", index.id())
+                .put("plan_instant", index.plan().instant())
                 .put(
                         "plan_time",
                         Instant.ofEpochMilli(index.plan().timeMillis()).toString())

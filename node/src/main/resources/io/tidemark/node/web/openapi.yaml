@@ -70,8 +70,46 @@ paths:
                 delta: {type: string, description: "The URI of a Delta table, in place of catalog and source"}
                 zone: {type: string, description: "Its writers' time zone, if a partition's time names none. A table that follows that URI already can be given it once."}
                 retain_seconds: {type: integer, minimum: 0, default: 3600}
+                indexes: {$ref: "#/components/schemas/IndexDefinitions"}
       responses:
         "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/imports:
+    post:
+      operationId: importTable
+      summary: Make a table of existing Parquet files or of an Iceberg table, with no copy
+      parameters: [{$ref: "#/components/parameters/request"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [table, source, format]
+              properties:
+                table: {type: string}
+                source:
+                  description: The URIs of files and folders, or that of an Iceberg metadata file
+                  oneOf: [{type: string}, {$ref: "#/components/schemas/Texts"}]
+                format: {type: string, enum: [parquet, iceberg]}
+                properties: {type: object, additionalProperties: {type: string}, description: As when an Iceberg client creates a table}
+                request_id: {type: string}
+                upsert: {type: boolean, description: Keep only the last row of each key}
+                indexes: {$ref: "#/components/schemas/IndexDefinitions"}
+      responses:
+        "200":
+          description: The table exists, and the builds have begun
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [instant]
+                properties:
+                  instant: {$ref: "#/components/schemas/Long"}
+                  repeated: {type: boolean}
+                  unchecked_keys: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
   /v1/plans/indexes:
     post:
@@ -687,24 +725,33 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: createIndex
-      summary: Start to build an index
+      summary: Start to build an index, or all of several
       parameters: [{$ref: "#/components/parameters/seen"}, {$ref: "#/components/parameters/request"}]
       requestBody:
         required: true
         content:
           application/json:
             schema:
-              type: object
-              additionalProperties: false
-              required: [name, columns]
-              properties:
-                name: {type: string}
-                columns: {$ref: "#/components/schemas/Texts"}
-                include: {$ref: "#/components/schemas/Texts"}
-                layout: {type: string, enum: [sorted, hash]}
-                max_rows_per_second: {type: [integer, "null"], format: int64, minimum: 1}
+              oneOf:
+                - {$ref: "#/components/schemas/IndexDefinition"}
+                - type: object
+                  additionalProperties: false
+                  required: [indexes]
+                  properties:
+                    indexes: {$ref: "#/components/schemas/IndexDefinitions"}
       responses:
-        "200": {$ref: "#/components/responses/Index"}
+        "200":
+          description: The index, or the indexes in the request's order
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/Index"}
+                  - type: object
+                    additionalProperties: false
+                    required: [indexes]
+                    properties:
+                      indexes: {type: array, items: {$ref: "#/components/schemas/Index"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/indexes/{index}:
     parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/index"}]
@@ -1062,6 +1109,17 @@ components:
         is_null: {type: boolean}
     Long: {type: integer, format: int64, minimum: 0}
     Texts: {type: array, items: {type: string}}
+    IndexDefinition:
+      type: object
+      additionalProperties: false
+      required: [name, columns]
+      properties:
+        name: {type: string}
+        columns: {$ref: "#/components/schemas/Texts"}
+        include: {$ref: "#/components/schemas/Texts"}
+        layout: {type: string, enum: [sorted, hash]}
+        max_rows_per_second: {type: [integer, "null"], format: int64, minimum: 1}
+    IndexDefinitions: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/IndexDefinition"}}
     Column:
       type: object
       additionalProperties: false

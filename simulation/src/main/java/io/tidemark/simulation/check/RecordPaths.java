@@ -18,6 +18,7 @@ import io.tidemark.timeline.change.IndexDropped;
 import io.tidemark.timeline.change.IndexFailed;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.IndexReadied;
+import io.tidemark.timeline.change.IndexesPlanned;
 import io.tidemark.timeline.change.MergeAdvanced;
 import io.tidemark.timeline.change.PieceReplaced;
 import io.tidemark.timeline.change.PieceSorted;
@@ -61,6 +62,7 @@ final class RecordPaths {
                 world.reachIf(backfills(after).count() > 1, RarePath.SEVERAL_BUILDS_AT_ONCE);
                 world.reachIf(plan.name().equals(KeyIndexing.NAME), RarePath.KEY_INDEX_UNASKED);
             }
+            case IndexesPlanned _ -> world.reach(RarePath.SEVERAL_BUILDS_AT_ONCE);
             case IndexReadied readied -> {
                 world.reach(RarePath.INDEX_READY);
                 world.reachIf(!after.index(readied.index()).coverage().debt().isEmpty(), RarePath.READY_AT_A_CUT);

@@ -1,6 +1,7 @@
 package io.tidemark.simulation.workload;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.AbortIndex;
 import io.tidemark.engine.command.AddColumn;
@@ -8,6 +9,7 @@ import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.CreateIndex;
+import io.tidemark.engine.command.CreateIndexes;
 import io.tidemark.engine.command.DropIndex;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.LimitIndex;
@@ -69,7 +71,7 @@ final class Operator {
                 }
                 default -> {
                     if (dice.nextInt(MOST_INDEXES) >= indexes.size()) {
-                        plan(state.schema());
+                        plan(state);
                     } else {
                         alter(dice.oneOf(indexes));
                     }
@@ -89,7 +91,16 @@ final class Operator {
         }
     }
 
-    private void plan(Schema schema) {
+    private void plan(TableState state) {
+        IndexPlanned first = anyIndex(state.schema());
+        IndexPlanned second = anyIndex(state.schema());
+        boolean both = state.header().level() >= FeatureLevel.declaredOn(CreateIndexes.class)
+                && !first.name().equals(second.name())
+                && dice.chance(0.3);
+        client.execute(CreateIndex.of(both ? List.of(first, second) : List.of(first)));
+    }
+
+    private IndexPlanned anyIndex(Schema schema) {
         List<String> columns = dice.among(
                 List.of("id"),
                 List.of("id", "leg"),
@@ -113,8 +124,7 @@ final class Operator {
         // The name says what the index is, so a question stays valid if it is dropped and built again.
         String name = (String.join("-", columns) + "." + layout + "." + String.join("-", include))
                 .replaceAll("[()\\[\\]]|load\\.", "");
-        client.execute(new CreateIndex(new IndexPlanned(
-                client.process().uniqueName(), name, columns, layout, dice.among(0, 0, 5, 30), include)));
+        return new IndexPlanned(client.process().uniqueName(), name, columns, layout, dice.among(0, 0, 5, 30), include);
     }
 
     private static String flatNameOf(Column column) {

@@ -51,6 +51,7 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = SchemaFollowed.class, name = "schema-followed"),
     @JsonSubTypes.Type(value = SnapshotsFollowed.class, name = "snapshots-followed"),
     @JsonSubTypes.Type(value = IndexPlanned.class, name = "index-planned"),
+    @JsonSubTypes.Type(value = IndexesPlanned.class, name = "indexes-planned"),
     @JsonSubTypes.Type(value = IndexLimited.class, name = "index-limited"),
     @JsonSubTypes.Type(value = IndexReadied.class, name = "index-readied"),
     @JsonSubTypes.Type(value = IndexFailed.class, name = "index-failed"),

@@ -14,6 +14,7 @@ import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.IndexPlan;
 import io.tidemark.timeline.state.Names;
+import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Objects;
@@ -54,14 +55,19 @@ public record IndexPlanned(
                 : this;
     }
 
-    @Override
-    public Verdict decide(TableState state) {
+    /** Throws unless a table with this header can have the index. */
+    public void check(TableHeader table) {
         Names.check("index", name);
         IndexLimited.checkRate(maxRowsPerSecond);
-        FeatureLevel.checkAllows(state.header().level(), IndexTerms.parse(state.schema(), columns, "index"));
+        FeatureLevel.checkAllows(table.level(), IndexTerms.parse(table.schema(), columns, "index"));
         if (include != null) {
-            FeatureLevel.checkAllows(state.header().level(), IndexTerms.parseIncluded(state.schema(), include));
+            FeatureLevel.checkAllows(table.level(), IndexTerms.parseIncluded(table.schema(), include));
         }
+    }
+
+    @Override
+    public Verdict decide(TableState state) {
+        check(state.header());
         Index existing = state.findIndex(name).orElse(null);
         if (existing == null) {
             return Verdict.RECORD;
@@ -75,17 +81,23 @@ public record IndexPlanned(
 
     @Override
     public void apply(Draft draft) {
+        apply(draft, 0);
+    }
+
+    /** @param sharedInstant see {@link IndexPlan} */
+    void apply(Draft draft, long sharedInstant) {
         Schema schema = draft.header.schema();
         apply(
                 draft,
                 IndexTerms.parse(schema, columns, "index"),
                 include == null
                         ? List.of()
-                        : IndexTerms.parseIncluded(schema, include).fields());
+                        : IndexTerms.parseIncluded(schema, include).fields(),
+                sharedInstant);
     }
 
     /** With the terms and included columns that its texts stand for. */
-    void apply(Draft draft, IndexTerms terms, List<Column> asked) {
+    void apply(Draft draft, IndexTerms terms, List<Column> asked, long sharedInstant) {
         Schema schema = draft.header.schema();
         UnaryOperator<Column> held = draft.following == null ? UnaryOperator.identity() : Following::indexed;
         IndexTerms indexed = terms.withFields(held);
@@ -102,7 +114,8 @@ public record IndexPlanned(
                 requestId,
                 draft.timeMillis,
                 draft.files.nextId(),
-                draft.files.stored().rows());
+                draft.files.stored().rows(),
+                sharedInstant);
         draft.indexes = draft.indexes.plus(draft.instant, Index.planned(plan, maxRowsPerSecond));
         draft.note(Event.Kind.PLAN, name, draft.files.stored().files(), plan.rows());
     }

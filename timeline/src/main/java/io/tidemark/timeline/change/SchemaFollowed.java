@@ -66,7 +66,7 @@ public record SchemaFollowed(Schema schema) implements Change {
         IndexTerms terms = spec.terms().withFields(this::nowOrAsBefore);
         List<Column> asked = spec.included() instanceof Included some ? stillThere(some.askedColumns()) : List.of();
         new IndexPlanned(old.plan().requestId(), old.name(), terms.texts(), spec.layout(), old.maxRowsPerSecond())
-                .apply(draft, terms, asked);
+                .apply(draft, terms, asked, 0);
         draft.updateIndex(
                 draft.instant,
                 planned -> planned.with(new Index.LockTimes(old.lockTimes().planMillis(), null)));

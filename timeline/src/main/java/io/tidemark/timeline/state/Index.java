@@ -103,10 +103,16 @@ public record Index(
 
     /** For columns that give the same keys. */
     public Index withSpec(IndexSpec renamed) {
-        IndexPlan changed =
-                new IndexPlan(name(), renamed, plan.requestId(), plan.timeMillis(), plan.fileIds(), plan.rows());
         return new Index(
-                changed, status, outcome, reason, maxRowsPerSecond, lockTimes, backfill, coverage, duplicateKeys);
+                plan.withSpec(renamed),
+                status,
+                outcome,
+                reason,
+                maxRowsPerSecond,
+                lockTimes,
+                backfill,
+                coverage,
+                duplicateKeys);
     }
 
     public Index limitedTo(long rate) {

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class IndexProgressTest {
     @Test
     void progressDoesNotFallWhenABackfillEndsThatSortedMoreThanItsPlanCounted() {
-        Index planned = Index.planned(new IndexPlan("i", null, "request", 0, 10, 1774), 0);
+        Index planned = Index.planned(new IndexPlan("i", null, "request", 0, 10, 1774, 0), 0);
         Segment all = Segment.unsorted(0, 10);
         Index merging = planned.with(planned.backfill().with(all, 1882, 1800));
         Index finished = merging.with(merging.backfill().without(all));
