@@ -65,7 +65,7 @@ final class DeleteMatcher {
         Map<String, List<Integer>> byName = IntStream.range(0, targets.size())
                 .boxed()
                 .collect(Collectors.groupingBy(i -> targets.get(i).name()));
-        int parallel = ReadDeletedKeys.parallelReads(node, deletions.stream().map(Deletion::file));
+        int parallel = EqualityDeletes.parallelReads(node, deletions.stream().map(Deletion::file));
         for (List<Deletion> some : Groups.ofSize(deletions, parallel)) {
             List<Map<String, RoaringBitmap>> read =
                     node.scheduler().map(some, parallel, deletion -> source.positions(deletion.file()));
@@ -74,15 +74,7 @@ final class DeleteMatcher {
                 read.get(i)
                         .forEach((name, positions) -> byName.getOrDefault(name, List.of()).stream()
                                 .filter(target -> applies.test(deletion, targets.get(target)))
-                                // As Iceberg's readers do, this ignores a position that the file does not have.
-                                .forEach(target -> found.get(target)
-                                        .add(
-                                                deletion,
-                                                positions.selectRange(
-                                                        0,
-                                                        targets.get(target)
-                                                                .file()
-                                                                .rows()))));
+                                .forEach(target -> found.get(target).add(deletion, positions, targets.get(target))));
             }
         }
     }
@@ -90,7 +82,7 @@ final class DeleteMatcher {
     /** @param needsAll otherwise a row's first delete is enough */
     private void matchKeys(List<Column> columns, List<Deletion> deletions, boolean needsAll) {
         KeyPasses passes = new KeyPasses(
-                (deletion, visitor) -> ReadDeletedKeys.forEachKey(deletion.file(), columns, node, source, visitor),
+                (deletion, visitor) -> EqualityDeletes.forEachKey(deletion.file(), columns, node, source, visitor),
                 BYTES_PER_PASS,
                 parts -> matchParts(columns, parts, needsAll));
         if (deletions.size() == 1) {
@@ -99,7 +91,7 @@ final class DeleteMatcher {
             passes.readAtOnce(
                     deletions,
                     node.scheduler(),
-                    ReadDeletedKeys.parallelReads(node, deletions.stream().map(Deletion::file)));
+                    EqualityDeletes.parallelReads(node, deletions.stream().map(Deletion::file)));
         }
     }
 

@@ -1,5 +1,8 @@
 package io.tidemark.engine.follow;
 
+import io.tidemark.engine.liveness.Address;
+import io.tidemark.format.key.KeyDigest;
+import io.tidemark.format.vector.DeleteLogWriter;
 import io.tidemark.format.vector.DeletionVector;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,8 +17,14 @@ final class DeletedRows {
         of(deletion).add(position);
     }
 
-    synchronized void add(Deletion deletion, RoaringBitmap positions) {
-        of(deletion).or(positions);
+    /** As Iceberg's readers do, this ignores a position that the file does not have. */
+    synchronized void add(Deletion deletion, RoaringBitmap positions, Target target) {
+        of(deletion).or(positions.selectRange(0, target.file().rows()));
+    }
+
+    /** With the step's number for an instant. */
+    static void log(long fileId, RoaringBitmap positions, int step, DeleteLogWriter log) {
+        positions.forEach((int position) -> log.add(Address.of(fileId, position), step, KeyDigest.NONE));
     }
 
     private RoaringBitmap of(Deletion deletion) {
@@ -28,6 +37,16 @@ final class DeletedRows {
         return released.entrySet().stream()
                 .anyMatch(step ->
                         !killed.getOrDefault(step.getKey(), new RoaringBitmap()).contains(step.getValue()));
+    }
+
+    /** In any step. */
+    RoaringBitmap killed() {
+        return RoaringBitmap.or(killed.values().iterator());
+    }
+
+    /** Without those that a removed delete file named, which were dead already. */
+    RoaringBitmap newlyKilled() {
+        return RoaringBitmap.andNot(killed(), RoaringBitmap.or(released.values().iterator()));
     }
 
     DeletionVector asVector(long firstInstant) {

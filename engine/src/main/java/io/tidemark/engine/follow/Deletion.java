@@ -2,6 +2,7 @@ package io.tidemark.engine.follow;
 
 import io.tidemark.engine.source.DeleteRule;
 import io.tidemark.engine.source.SourceFile;
+import org.jspecify.annotations.Nullable;
 
 /** A delete file's part in one step of a round. */
 public record Deletion(SourceFile file, int step, Role role) {
@@ -10,6 +11,12 @@ public record Deletion(SourceFile file, int step, Role role) {
         REMOVED,
         /** See {@link Difference#standing}. */
         STANDING
+    }
+
+    /** Where equality deletes apply. Null is everywhere. */
+    @Nullable
+    String partition() {
+        return file.deletesEverywhere() ? null : file.provenance().partition();
     }
 
     boolean appliesTo(Target target, DeleteRule rule) {

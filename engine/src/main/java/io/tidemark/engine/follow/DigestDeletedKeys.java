@@ -26,7 +26,7 @@ public record DigestDeletedKeys(String layout, List<SourceFile> deletes, int fir
         List<List<byte[]>> keys = node.scheduler()
                 .map(
                         deletes,
-                        ReadDeletedKeys.parallelReads(node, deletes.stream()),
+                        EqualityDeletes.parallelReads(node, deletes.stream()),
                         file -> ReadDeletedKeys.keysOf(file, columns, node, source));
         DigestRows rows = new DigestRows();
         for (int i = 0; i < keys.size(); i++) {

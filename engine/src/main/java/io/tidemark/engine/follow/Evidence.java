@@ -3,9 +3,14 @@ package io.tidemark.engine.follow;
 import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.schema.Column;
+import io.tidemark.store.Slice;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -13,7 +18,7 @@ import org.roaringbitmap.RoaringBitmap;
  * and nobody may change it.
  *
  * @param footers of the added data files
- * @param keySets of the added files of equality deletes
+ * @param keySets of the equality deletes that the step {@linkplain EqualityDeletes#toRecord records}
  * @param positions what each file of position deletes holds, by the name of the data file, whether it is added, removed or standing
  */
 record Evidence(
@@ -25,7 +30,22 @@ record Evidence(
 
     /** A file's deleted keys, as a tail stores them. */
     @SuppressWarnings("ArrayRecordComponent")
-    record KeySet(List<Column> columns, byte[] bytes, int count, boolean digested) {}
+    record KeySet(List<Column> columns, byte[] bytes, int count, boolean digested) {
+        /** Joins them into one object, and returns where each lies. */
+        static Map<KeySet, KeysRef> pack(List<KeySet> sets, String location, BiConsumer<String, byte[]> store) {
+            ByteBuffer all = ByteBuffer.allocate(
+                    sets.stream().mapToInt(keys -> keys.bytes.length).reduce(0, Math::addExact));
+            Map<KeySet, KeysRef> places = new HashMap<>();
+            for (KeySet keys : sets) {
+                places.put(
+                        keys,
+                        new KeysRef(new Slice(location, all.position(), keys.bytes.length), keys.count, keys.digested));
+                all.put(keys.bytes);
+            }
+            store.accept(location, all.array());
+            return places;
+        }
+    }
 
     long heapBytes() {
         return BYTES_PER_ENTRY * difference.size()

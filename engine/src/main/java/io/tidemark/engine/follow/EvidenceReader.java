@@ -69,10 +69,13 @@ record EvidenceReader(NodeContext node, String layout, Schema schema, BiConsumer
     }
 
     private Optional<Evidence> readIfItFits(Difference difference) {
-        List<SourceFile> files = Stream.concat(
-                        difference.added().stream(),
-                        Stream.concat(difference.removed().stream(), difference.standing().stream())
+        List<SourceFile> files = Stream.of(
+                        difference.added().stream().filter(SourceFile::holdsRows),
+                        EqualityDeletes.toRecord(difference, readerOn(node)).stream(),
+                        Stream.of(difference.added(), difference.removed(), difference.standing())
+                                .flatMap(List::stream)
                                 .filter(SourceFile::deletesByPosition))
+                .flatMap(some -> some)
                 .toList();
         long mostBytes = node.scheduler().heap().sizeOf(HeapAccount.SOURCE_CHANGES) / STEPS_IN_THE_ACCOUNT;
         long likelyBytes = files.stream()
@@ -142,17 +145,14 @@ record EvidenceReader(NodeContext node, String layout, Schema schema, BiConsumer
         }
 
         private Evidence.KeySet keysOf(SourceFile file) {
-            List<Column> columns = deletes.columns(file.equalityIds());
+            List<Column> columns = EqualityDeletes.columnsOf(file, deletes);
             KeySetBuilder keys = new KeySetBuilder();
-            ofDeletes
-                    .parquet()
-                    .open(deletes.inspect(file, new Schema(columns, List.of())))
-                    .readKeys(columns, batch -> {
-                        spend(Math.max(
-                                BYTES_PER_DELETED_KEY * batch.count(),
-                                2L * (batch.offsets()[batch.count()] - batch.offsets()[0])));
-                        keys.addDeleted(batch);
-                    });
+            EqualityDeletes.readKeys(file, columns, ofDeletes, deletes, batch -> {
+                spend(Math.max(
+                        BYTES_PER_DELETED_KEY * batch.count(),
+                        2L * (batch.offsets()[batch.count()] - batch.offsets()[0])));
+                keys.addDeleted(batch);
+            });
             return new Evidence.KeySet(columns, keys.finish(), keys.count(), keys.digested());
         }
 

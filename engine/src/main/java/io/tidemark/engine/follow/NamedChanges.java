@@ -6,7 +6,6 @@ import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.state.Provenance;
-import io.tidemark.timeline.state.VectorRef;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,6 +26,13 @@ import java.util.stream.Stream;
 final class NamedChanges {
     /** By name, for the files that earlier steps have touched. */
     private final Map<String, Long> deadRows = new HashMap<>();
+
+    /** See {@link SourceTail}. */
+    private final Map<Long, Integer> vectorRows;
+
+    NamedChanges(Map<Long, Integer> vectorRows) {
+        this.vectorRows = vectorRows;
+    }
 
     /** @param live finds a file of the step before by its name */
     Difference resolve(
@@ -75,8 +81,8 @@ final class NamedChanges {
     }
 
     private long deadRowsOf(String name, Target held) {
-        return deadRows.getOrDefault(
-                name, held.file().vector() instanceof VectorRef vector ? (long) vector.deadRows() : 0L);
+        return deadRows.getOrDefault(name, (long)
+                vectorRows.getOrDefault(held.file().id(), held.file().deadRows()));
     }
 
     private static Map<String, Long> deadRowsIn(List<SourceFile> files) {

@@ -3,9 +3,7 @@ package io.tidemark.engine.follow;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
-import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.schema.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +19,10 @@ public record ReadDeletedKeys(String layout, List<SourceFile> deletes, List<Colu
     public Keys run(Storage node, SourceReader source) {
         return new Keys(node
                 .scheduler()
-                .map(deletes, parallelReads(node, deletes.stream()), file -> keysOf(file, columns, node, source))
+                .map(
+                        deletes,
+                        EqualityDeletes.parallelReads(node, deletes.stream()),
+                        file -> keysOf(file, columns, node, source))
                 .stream()
                 .flatMap(List::stream)
                 .toList());
@@ -37,27 +38,14 @@ public record ReadDeletedKeys(String layout, List<SourceFile> deletes, List<Colu
         return Keys.class;
     }
 
-    static int parallelReads(Storage node, Stream<SourceFile> deletes) {
-        return SourceTask.parallelReads(
-                node, deletes.mapToLong(SourceFile::rows).max().orElse(0));
-    }
-
     static List<byte[]> keysOf(SourceFile deletes, List<Column> columns, Storage node, SourceReader source) {
         List<byte[]> keys = new ArrayList<>();
-        forEachKey(
+        EqualityDeletes.forEachKey(
                 deletes,
                 columns,
                 node,
                 source,
                 (_, bytes, start, end) -> keys.add(Arrays.copyOfRange(bytes, start, end)));
         return keys;
-    }
-
-    static void forEachKey(
-            SourceFile deletes, List<Column> columns, Storage node, SourceReader source, KeyVisitor visitor) {
-        node.parquet()
-                .open(source.inspect(deletes, new Schema(columns, List.of())))
-                .keys(columns)
-                .forEach(visitor);
     }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.source.DeleteRule;
 import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.format.parquet.ParquetSource;
@@ -13,14 +14,18 @@ import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 final class Round {
 
     private record Newcomer(DataFile file, Provenance provenance, int step) {}
+
+    /** Where equality deletes apply, and when. */
+    private record Scope(
+            int step, Deletion.Role role, @Nullable String partition) {}
 
     private final TableState before;
     private final int stagedPages;
@@ -37,7 +46,7 @@ final class Round {
     private final List<Deletion> deletions = new ArrayList<>();
     private final NavigableMap<Long, Newcomer> newcomers = new TreeMap<>();
     private final Map<Long, Integer> removedIn = new HashMap<>();
-    private final NamedChanges named = new NamedChanges();
+    private final NamedChanges named;
     private LiveFiles live;
 
     /** @param stagedPages the first step adds their files */
@@ -45,10 +54,15 @@ final class Round {
         this.stagedPages = stagedPages;
         this.withStaged = before.with(before.files().adopting(Intake.FOLLOWER, stagedPages, 0, 0), before.indexes());
         this.before = before;
+        this.named = new NamedChanges(before.tail().ofSource().vectorRows());
         this.live = LiveFiles.of(withStaged);
     }
 
     /** @param footers of the added data files */
+    void addStep(Turn turn, Difference stated, Function<SourceFile, ParquetSource> footers) {
+        addStep(turn.asRecordedAfter(lastSnapshotId()), turn.sinceMillis(), stated, footers);
+    }
+
     void addStep(
             SourceSnapshot snapshot, long sinceMillis, Difference stated, Function<SourceFile, ParquetSource> footers) {
         live.expect(Stream.of(stated.removed(), stated.added(), stated.standing())
@@ -81,6 +95,84 @@ final class Round {
         }
         difference.standing().forEach(file -> deletions.add(new Deletion(file, lastStep(), Deletion.Role.STANDING)));
         liveAfter.add(live);
+    }
+
+    private long lastSnapshotId() {
+        if (!steps.isEmpty()) {
+            return steps.getLast().snapshot().id();
+        }
+        return Objects.requireNonNull(before.following()).position() instanceof SourceSnapshot position
+                ? position.id()
+                : SourceSnapshot.NO_ID;
+    }
+
+    /** The files with this name to which a file of position deletes applies. */
+    Stream<Target> targetsOf(Deletion deletion, String name, DeleteRule rule) {
+        return liveAfter(deletion.step())
+                .named(name)
+                .map(entry -> target(entry.id(), null))
+                .filter(target -> deletion.appliesTo(target, rule));
+    }
+
+    /** The ids of the files that some of these equality deletes apply to, and some of them several times. */
+    Stream<Long> reachedBy(List<Deletion> equalities, DeleteRule rule) {
+        Map<Scope, Deletion> widest = new LinkedHashMap<>();
+        for (Deletion deletion : equalities) {
+            widest.merge(
+                    new Scope(deletion.step(), deletion.role(), deletion.partition()),
+                    deletion,
+                    BinaryOperator.maxBy(Comparator.comparingLong(
+                            each -> each.file().provenance().sequence())));
+        }
+        return widest.values().stream()
+                .flatMap(deletion -> (deletion.role() == Deletion.Role.STANDING
+                                ? addedIds().stream()
+                                : liveAfter(deletion.step())
+                                        .olderThan(deletion.file(), rule)
+                                        .map(LiveFiles.Entry::id))
+                        .filter(id -> deletion.appliesTo(target(id, null), rule)));
+    }
+
+    /** Whether these take equality deletes away from a file that stays. Only its keys can then tell if a row lives again. */
+    boolean freesAFile(List<Deletion> some, DeleteRule rule) {
+        return reachedBy(
+                        some.stream()
+                                .filter(deletion -> deletion.role() == Deletion.Role.REMOVED
+                                        && deletion.file().deletesByEquality())
+                                .toList(),
+                        rule)
+                .findAny()
+                .isPresent();
+    }
+
+    /**
+     * The record, from level 6 on.
+     *
+     * @param keys gives what is stored of a file of equality deletes, or nothing if they are to stay out of the tail
+     */
+    SnapshotsFollowed change(Function<Deletion, List<StoredKeys>> keys, SnapshotsFollowed.@Nullable Deletes deletes) {
+        List<List<SnapshotsFollowed.Keys>> byStep = new ArrayList<>();
+        steps.forEach(_ -> byStep.add(new ArrayList<>()));
+        for (Deletion deletion : deletions) {
+            if (deletion.file().deletesByEquality() && deletion.role() != Deletion.Role.REMOVED) {
+                for (StoredKeys stored : keys.apply(deletion)) {
+                    byStep.get(deletion.step())
+                            .add(new SnapshotsFollowed.Keys(
+                                    stored.keys(),
+                                    stored.columns(),
+                                    deletion.file().provenance().sequence(),
+                                    deletion.partition(),
+                                    deletion.role() == Deletion.Role.STANDING));
+                }
+            }
+        }
+        return new SnapshotsFollowed(
+                IntStream.range(0, steps.size())
+                        .mapToObj(i -> steps.get(i).with(byStep.get(i)))
+                        .toList(),
+                null,
+                null,
+                deletes);
     }
 
     /** Deletes find their file by its name, so two entries of one name would each get the other's too. */
@@ -116,6 +208,15 @@ final class Round {
                         == steps.getLast().snapshot().id()
                 && addedIds().isEmpty()
                 && removedIn.isEmpty();
+    }
+
+    /** See {@link LiveFiles#haveAnyAddedBy}. */
+    boolean hasAnyAddedBy(Difference next) {
+        return live.haveAnyAddedBy(List.of(next));
+    }
+
+    boolean removes(long id) {
+        return removedIn.containsKey(id);
     }
 
     TableState before() {

@@ -33,9 +33,9 @@ public record ShuffleDeletedKeys(String layout, List<SourceFile> deletes, int ra
             hashes.add(storeHashes(sorted, node));
             count.addAndGet(sorted.size());
         });
-        node.scheduler().map(deletes, ReadDeletedKeys.parallelReads(node, deletes.stream()), file -> {
+        node.scheduler().map(deletes, EqualityDeletes.parallelReads(node, deletes.stream()), file -> {
             long[] scope = {KeyJoin.scopeOf(file)};
-            ReadDeletedKeys.forEachKey(
+            EqualityDeletes.forEachKey(
                     file,
                     columns,
                     node,

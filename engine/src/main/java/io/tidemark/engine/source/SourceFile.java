@@ -52,6 +52,10 @@ public record SourceFile(
         return deletes != null && deletes.equalityIds.isEmpty();
     }
 
+    public boolean deletesByEquality() {
+        return deletes != null && !deletes.equalityIds.isEmpty();
+    }
+
     public boolean deletesEverywhere() {
         return deletes != null && deletes.everywhere;
     }
