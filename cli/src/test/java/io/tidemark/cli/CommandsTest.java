@@ -119,7 +119,7 @@ class CommandsTest {
         shell.fails(
                 ExitCode.INVALID,
                 "lookup odd name --values-from headless.txt --values-format csv",
-                "quotes",
+                "--values-format lines",
                 "first line");
         assertThat(shell.rows("lookup odd name --values-from whole.csv --guarded-text"))
                 .hasSize(7);

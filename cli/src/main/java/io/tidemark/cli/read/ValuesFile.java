@@ -115,18 +115,9 @@ final class ValuesFile {
                     ? plain(lines.subList(1, lines.size()), ofLine)
                     : cells(fields, header.size());
         }
-        if (lines.stream()
-                .anyMatch(line -> line.startsWith("[")
-                        ? columns.size() == 1
-                        : line.startsWith("\"")
-                                || line.startsWith("{")
-                                || namesIn(line).size() != 1)) {
-            throw ErrorCode.INVALID.error(
-                    "Cannot tell whether its quotes, brackets and separators belong to its values. If it"
-                            + " is CSV, make its first line '" + String.join(",", columns)
-                            + "'. Otherwise add --values-format lines or json.");
-        }
-        return plain(lines, ofLine);
+        throw ErrorCode.INVALID.error("Its first line does not name '" + columns.getFirst()
+                + "'. If it is CSV, make its first line '" + String.join(",", columns)
+                + "'. Otherwise add --values-format lines or json.");
     }
 
     /** Any other name may be meant for the index's next column, and passing it over would give too many rows. */

@@ -67,6 +67,19 @@ class ValuesFileTest {
         assertThatThrownBy(() -> read("ids.csv", json, "id")).hasMessageContaining("--values-format");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"e-mail\nann@x.org", "ann@x.org\nbob@x.org", "id"})
+    void csvWhoseFirstLineDoesNotNameTheColumnIsNoList(String text) {
+        assertThatThrownBy(() -> read("people.csv", text, "email"))
+                .hasMessageContainingAll("first line 'email'", "--values-format lines");
+        assertThatThrownBy(() -> new ValuesFile(dir.resolve("people.csv"), ValuesFile.Format.CSV, CsvOptions.DEFAULT)
+                        .values(() -> List.of("email"), List::of, line -> line))
+                .hasMessageContaining("first line 'email'");
+        assertThat(new ValuesFile(dir.resolve("people.csv"), ValuesFile.Format.LINES, CsvOptions.DEFAULT)
+                        .values(() -> List.of("email"), List::of, line -> line))
+                .isEqualTo(text.lines().toList());
+    }
+
     @Test
     void theOptionsOfInputApply() throws IOException {
         Path csv = Files.writeString(dir.resolve("a.txt"), "town\n\"\"\nKöln\n", StandardCharsets.UTF_16);
