@@ -14,13 +14,9 @@ Each of these was fixed for new data, and stayed for old. [The migration](../dec
 **Cost.** Owners of old tables that were created with declared types and then took files must `--declare` a column before it takes padded numbers. An old table with no key whose originals have been deleted, or that Iceberg clients have appended to, gets the mark though nothing is left.
 The search ends after 5 million objects of one place, and then leaves the mark too.
 
-**What is left.**
-
-- If the owner ran `--declare` under 0.5.0 on a table whose first file was already forgotten, that release called the note complete. That stays for a table of 0.4.0 with no key, or one whose owner also set `missing_columns`, since its header is like that of a table of 0.5.0.
-
 **Ended later.**
 
-- Any other such table shows its age by ids that were not derived from the start, or by a key with no count of its columns. Its numbers become guesses again, the declared ones too, since the declaration listed every column that no path names. The id `-1` in the note says that this is done. A note of its own would have shown as a property on nodes of 0.5.0.
+- If the owner ran `--declare` under 0.5.0 on a table whose first file was already forgotten, that release called the note complete. [However young such a table looks](a-declaration-hid-an-earlier-tables-guesses.md), its numbers become guesses again, the declared ones too, since the declaration listed every column that no path names. The id `-1` in the note says that this is done. A note of its own would have shown as a property on nodes of 0.5.0.
 - A file that 0.3.0 may have bound wrongly, and that the source has since removed, cannot be bound again. The snapshots that have it expire.
 
 **Tests.** `EarlierDataTest`, `TimeUnitsTest.everyFooterCountsAndOnlyATableWithNoOtherUnitIsSparedThem` and `FollowUpgradeTest.filesWithFieldIdsAreBoundAgainAndNotReadUntilThen`. The three scripts run the real earlier releases.

@@ -22,28 +22,31 @@ final class UnnotedGuesses {
     private UnnotedGuesses() {}
 
     static boolean mayBeIn(TableState table) {
-        TableHeader header = table.header();
         return table.following() == null
-                && (!InputProperties.notesAllGuesses(header)
-                        || (InputProperties.hasUncheckedNote(header) && isSurelyEarlier(header)));
+                && (!InputProperties.notesAllGuesses(table.header())
+                        || (InputProperties.hasUncheckedNote(table.header()) && mayLackSome(table)));
     }
 
-    /** Release 0.5.0 gave its tables derived ids from the start, and those with a key a count of their columns. */
-    private static boolean isSurelyEarlier(TableHeader header) {
-        return HeaderNote.IDS_DERIVED_FROM.in(header).orElse(Long.MAX_VALUE) > 0
-                || (header.schema().keyed() && !HeaderNote.EXPECTED_COLUMNS.isIn(header));
-    }
-
-    /** A declaration under 0.5.0 called the note complete, but added the guesses only while an imported first file showed them. */
+    /**
+     * A declaration under 0.5.0 called the note complete, but added the guesses only while an imported first file showed them. Nothing
+     * tells such a table from one that 0.5.0 made.
+     */
     private static boolean mayLackSome(TableState table) {
-        return !InputProperties.notesAllGuesses(table.header())
-                || (table.header().properties().containsKey(PathColumns.DECLARED)
-                        && !(table.file(0) instanceof DataFile first && first.imported()));
+        return tookFiles(table)
+                && (!InputProperties.notesAllGuesses(table.header())
+                        || (table.header().properties().containsKey(PathColumns.DECLARED)
+                                && !(table.file(0) instanceof DataFile first && first.imported())));
     }
 
+    private static boolean tookFiles(TableState table) {
+        return !table.ledger().takenIn().buckets().isEmpty()
+                || !table.ledger().runs().isEmpty();
+    }
+
+    /** A sound note is marked as checked too, or it would come into doubt with the loss of the first file. */
     static void note(Term term) {
         TableState table = term.state();
-        if (mayBeIn(table)) {
+        if (table.following() == null && InputProperties.hasUncheckedNote(table.header())) {
             term.record(new TableAltered(null, InputProperties.guessing(guessesOf(table)), List.of()));
         }
     }
@@ -54,9 +57,7 @@ final class UnnotedGuesses {
         List<Column> unnotedKey = HeaderNote.GUESSED_COLUMNS.isIn(header)
                 ? List.of()
                 : header.schema().keyColumns();
-        boolean tookFiles = !table.ledger().takenIn().buckets().isEmpty()
-                || !table.ledger().runs().isEmpty();
-        boolean allNumbers = tookFiles && mayLackSome(table);
+        boolean allNumbers = mayLackSome(table);
         return header.schema().columns().stream()
                 .filter(column -> noted.contains(column)
                         || ((allNumbers || unnotedKey.contains(column)) && hasNumbers(column.type())))

@@ -77,7 +77,7 @@ class EarlierDataTest {
     }
 
     @Test
-    void aNoteThatADeclarationCalledCompleteIsDoubtedOnceIfTheTableIsOlderThanThatRelease() {
+    void aNoteThatADeclarationCalledCompleteIsDoubtedOnceHoweverYoungTheTableLooks() {
         Map<String, String> declared = HeaderNote.GUESSED_COLUMNS.of("0,").plus(PathColumns.DECLARED, "1,2,3");
         try (RunningServer old = earlier()) {
             createEarlier(old, "keyed", List.of("id"), ORIGINAL);
@@ -85,14 +85,16 @@ class EarlierDataTest {
             createEarlier(old, "oldest", List.of(), ORIGINAL);
             record(old, "oldest", TableAltered.noting(HeaderNote.IDS_DERIVED_FROM, 2L));
             record(old, "oldest", new TableAltered(null, declared, List.of()));
-            create(old, "later", List.of("id"));
-            record(old, "later", voiding(ORIGINAL));
-            record(old, "later", new TableAltered(null, declared, List.of()));
+            createEarlier(old, "unkeyed", List.of(), ORIGINAL);
+            record(old, "unkeyed", new TableAltered(null, declared, List.of()));
+            create(old, "fileless", List.of("id"));
+            record(old, "fileless", new TableAltered(null, declared, List.of()));
         }
         try (RunningServer now = current(FeatureLevel.LEAST)) {
             assertThat(guesses(now, "keyed")).containsExactlyInAnyOrder("id", "account");
             assertThat(guesses(now, "oldest")).containsExactlyInAnyOrder("id", "account");
-            assertThat(guesses(now, "later")).isEmpty();
+            assertThat(guesses(now, "unkeyed")).containsExactlyInAnyOrder("id", "account");
+            assertThat(guesses(now, "fileless")).isEmpty();
             TableHeader keyed = now.server.table("keyed").header();
             record(
                     now,
