@@ -599,6 +599,9 @@ public final class Follower {
         if (following().position() instanceof SourceSnapshot position && head.mayHaveMisread(position)) {
             outdated.addAllFollowed();
         }
+        if (following().position() instanceof SourceSnapshot position && head.mayHaveDroppedFiles(position)) {
+            checks.doubtAllFollowed();
+        }
         reusedNames.expect(head);
         if (!head.schema().equals(term.state().schema()) || !head.displacedIds().isEmpty()) {
             if (following().position() != null

@@ -673,11 +673,7 @@ final class Mirror {
             throw room.refuse("follow a snapshot that has more files");
         }
         boolean again = position != null && position.id() == snapshot.id();
-        boolean lackedFiles = position != null
-                && again
-                && head.mayHaveDroppedFiles(position)
-                && dataFilesIn(difference.added()) > dataFilesIn(removed);
-        if (!rebound.isEmpty() || lackedFiles || (otherRules && again && !removed.isEmpty())) {
+        if (!rebound.isEmpty() || (otherRules && again && !removed.isEmpty())) {
             outdated.addAllFollowed();
         }
         try (RoundPin pin = new RoundPin(term, false)) {

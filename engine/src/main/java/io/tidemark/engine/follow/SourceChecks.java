@@ -86,6 +86,11 @@ final class SourceChecks {
         }
     }
 
+    /** Each is read again once it has been compared, and expires if it differs or cannot be. */
+    void doubtAllFollowed() {
+        doubtThrough(term.state().snapshots().lastKey(), new Findings());
+    }
+
     boolean isRunning() {
         return running.get();
     }

@@ -169,7 +169,7 @@ public interface SourceHead {
         return false;
     }
 
-    /** Whether an earlier release may have dropped files of that snapshot. A comparison with any snapshot ends that. */
+    /** Whether an earlier release may have dropped files of that snapshot, or of any before it. */
     default boolean mayHaveDroppedFiles(SourceSnapshot followed) {
         return false;
     }
