@@ -302,8 +302,7 @@ final class DeltaHead implements SourceHead {
 
     @Override
     public boolean mayBindOtherwise(Binding binding, Provenance provenance) {
-        return (times.areIn(binding)
-                        && FileAction.partitionIn(provenance).stream().anyMatch(DeltaLayout::lacksAZone))
+        return times.lackAZone(binding, provenance)
                 || (latest.metadata().mapping().equals("id")
                         && binding.names() instanceof FieldNames bound
                         && !bound.byColumnId().values().stream().allMatch(OWN_NAME.asMatchPredicate()));

@@ -12,7 +12,9 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
@@ -84,6 +86,13 @@ public final class DeltaSources implements Sources {
                 && following.position() instanceof SourceSnapshot position
                 && (DeltaHead.isOfAnEarlierRelease(position)
                         || new PartitionTimes(table.schema(), null, table).mayHaveBeenGuessed(position));
+    }
+
+    @Override
+    public boolean hasTimeWithNoZone(TableState table, DataFile file) {
+        return table.provenanceOf(file.id()) instanceof Provenance provenance
+                && new PartitionTimes(table.schema(), null, table)
+                        .lackAZone(file.source().binding(), provenance);
     }
 
     @Override

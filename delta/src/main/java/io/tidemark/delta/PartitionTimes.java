@@ -10,6 +10,7 @@ import io.tidemark.format.schema.Type;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.HeaderNote;
+import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -67,7 +68,18 @@ record PartitionTimes(
                 .anyMatch(file -> areIn(file.source().binding()));
     }
 
-    boolean areIn(Binding file) {
+    /** Both list the partition's values by their columns' ids, and a binding leaves out the nulls. */
+    boolean lackAZone(Binding file, Provenance provenance) {
+        List<Integer> ids = file.constants().keySet().stream().sorted().toList();
+        List<String> texts = FileAction.partitionIn(provenance).stream()
+                .filter(text -> !text.isEmpty())
+                .toList();
+        return columns()
+                .map(column -> ids.indexOf(column.id()))
+                .anyMatch(place -> place >= 0 && DeltaLayout.lacksAZone(texts.get(place)));
+    }
+
+    private boolean areIn(Binding file) {
         return columns().map(Column::id).anyMatch(file.constants()::containsKey);
     }
 

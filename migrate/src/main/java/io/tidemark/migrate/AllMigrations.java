@@ -51,7 +51,9 @@ public final class AllMigrations implements Migrations {
 
     @Override
     public SourceDoubts doubts(Storage node, SourceDoubts.Means means) {
-        return new MisboundFiles(means, new LostDefaults(means, new InheritedDeletes(node.scheduler(), means)));
+        return new GuessedZones(
+                means,
+                new MisboundFiles(means, new LostDefaults(means, new InheritedDeletes(node.scheduler(), means))));
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -62,6 +63,11 @@ public interface Sources {
 
     /** As {@link SourceHead#mayHaveMisread}, as far as the table alone can tell. It makes no request. */
     default boolean mayHaveMisread(TableState table) {
+        return false;
+    }
+
+    /** Whether a live file has a time from its partition that names no zone. It makes no request. */
+    default boolean hasTimeWithNoZone(TableState table, DataFile file) {
         return false;
     }
 

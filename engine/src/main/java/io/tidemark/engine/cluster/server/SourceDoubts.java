@@ -2,6 +2,7 @@ package io.tidemark.engine.cluster.server;
 
 import io.tidemark.engine.follow.Findings;
 import io.tidemark.engine.source.SourceHead;
+import io.tidemark.engine.source.Sources;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
 import java.util.Optional;
@@ -19,6 +20,8 @@ public interface SourceDoubts {
         Optional<Findings> compare(long instant, Predicate<DataFile> suspects);
 
         SourceHead look();
+
+        Sources sources();
 
         void wakeTable();
     }

@@ -330,6 +330,11 @@ public final class SourceView {
         }
 
         @Override
+        public Sources sources() {
+            return host.node().sources();
+        }
+
+        @Override
         public void wakeTable() {
             if (table.known().leader().asleep()) {
                 table.wakeRequest().callHome();
