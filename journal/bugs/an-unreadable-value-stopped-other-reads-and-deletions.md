@@ -10,6 +10,6 @@
 
 **What is left.** The file stays unindexed until a purge. A deletion whose bound is the rounded value fails, also while the row's delete by key is in doubt.
 
-**Tests.** `UnfitValuesTest`. `DebtScanTest` used to expect that a lookup of 1 fails beside 100000. It now expects the rows, and the error for 999.
+**Tests.** `UnfitValuesTest`. `DebtRunsTest` used to expect that a lookup of 1 fails beside 100000. It now expects the rows, and the error for 999.
 
 **A bug of this fix.** An outside test found that a deletion up to a type's least value left a row whose number lay below that, since the number was rounded up onto the excluded end. Such a number is no longer rounded, so its file gives an error as before. The test is `IntegralConversionTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a lookup reads the run's indexed columns, within the share of large reads. We did not time it.
 
-**Test.** `DebtScanTest.aLookupInAShardThatIsBeingRebuiltScansTheRunsFiles`.
+**Test.** `DebtRunsTest.aLookupInAShardThatIsBeingRebuiltScansTheRunsFiles`.

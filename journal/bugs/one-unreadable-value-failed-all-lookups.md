@@ -11,4 +11,4 @@ Nor are those that cannot match: a second pass takes a time with nanoseconds for
 
 **Cost.** Up to three passes over that file's indexed columns for each lookup. Sound files cost nothing more.
 
-**Tests.** `DebtScanTest.aValueThatCannotBeReadFailsLookupsOnlyWhileItsRowIsLive`, and `UnreadableValuesTest.aSearchCanTellWhereATimeWithNanosecondsWouldLie`.
+**Tests.** `DebtRunsTest.aValueThatCannotBeReadFailsLookupsOnlyWhileItsRowIsLive`, and `UnreadableValuesTest.aSearchCanTellWhereATimeWithNanosecondsWouldLie`.

@@ -10,6 +10,6 @@ A scan that no other request shares runs `outOfTurn`, and within the share of la
 
 **Cost.** A lookup that scans large debt for over 32 ms is now held to that share. The other table's longest lookup in `api/14` took 0.13 s.
 
-**Tests.** `DebtScanTest.moreLookupsThanThereAreTurnsCanScanALargeFile`, and `LongListsTest`.
+**Tests.** `DebtRunsTest.moreLookupsThanThereAreTurnsCanScanALargeFile`, and `LongListsTest`.
 
 **A bug of the fix.** A very large scan's pages and keys could together exceed the account, and it then waited for room that never came. Since 47b2a7cb it claims at most a third of the heap, and so runs alone.

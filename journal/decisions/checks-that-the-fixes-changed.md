@@ -70,7 +70,7 @@ Tests that only gained cases, or follow a new signature, are left out.
 | `ManyDeletesTest` lost its opt-out of the low priority, timed out, and has it back | The file is as it was at a5d740c0. The slow task is a known issue. |
 | `SeveralStoresTest` [hides an input](../bugs/an-added-column-kept-a-lost-file-lost.md) to keep a file lost, where it added a column | The same assertions, but no refusal is covered while all inputs can be read. |
 | `ProgressTest` and `TablesThatShareFilesTest` have their earlier cases back | It only adds cases. |
-| `DebtScanTest.aValueThatCannotBeRead*` expects [the rows of a lookup that cannot match that value](../bugs/an-unreadable-value-stopped-other-reads-and-deletions.md), where it expected an error | Stricter |
+| `DebtRunsTest.aValueThatCannotBeRead*` expects [the rows of a lookup that cannot match that value](../bugs/an-unreadable-value-stopped-other-reads-and-deletions.md), where it expected an error | Stricter |
 | `PassingOverTest` demands that a fault [outlasts the retention](../bugs/a-waiting-read-cost-a-snapshot.md) also while a read waits, and one of `FollowMutations` follows the changed code | As strict on keeping snapshots. The bound of a minute for a waiting read is gone on purpose. |
 | The known bugs `caveats/23`, `iceberg/known-07`, `journey/70` and `journey/71` show narrower cases, as does `stores/70`, which was `stores/02` | Confirmed. Each shows what is left after a fix, and none demands less. `caveats/23` accepts only one error, where it took any. `journey/71` has since been fixed. |
 | The known bug `journey/77` is deleted. It expected a row that omits a struct of nulls to commit. | No bug. The stored struct would become null, so the refusal is right. |

@@ -273,7 +273,8 @@ final class CandidateFinder {
     private DataFile scan(DataFile file, AddressWindow window) {
         if (window.wants(file.id())) {
             trace.scannedDebt(file);
-            new DebtScan(view, index.spec(), remaining).find(file, position -> window.accept(file.id(), position));
+            new DebtRuns(view.readers(), index.spec())
+                    .find(view, file, remaining, position -> window.accept(file.id(), position));
         }
         return file;
     }

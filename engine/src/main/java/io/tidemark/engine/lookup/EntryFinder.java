@@ -181,12 +181,13 @@ final class EntryFinder {
 
     private DataFile scan(DataFile file, KeyRanges ranges, Collector collector) {
         trace.scannedDebt(file);
-        new FileEntries(view.readers(), spec.terms(), spec.carried())
-                .forEach(view, file, keys, (position, bytes, start, end) -> {
-                    if (ranges.contains(bytes, start, end)) {
-                        collector.accept(bytes, start, end, file.id(), position);
-                    }
-                });
+        new DebtRuns(view.readers(), spec)
+                .findEntries(
+                        view,
+                        file,
+                        keys,
+                        ranges,
+                        (position, bytes, start, end) -> collector.accept(bytes, start, end, file.id(), position));
         return file;
     }
 

@@ -36,10 +36,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/**
- * Gives the entries of one file, in row order. Every lookup needs those of debt until a worker has indexed the file, as with
- * each new file of a followed table, so those of a small one are read once and kept.
- */
+/** Gives the entries of one file, in row order. Those of a small new part can be kept, where a write in the tail finds its own. */
 record FileEntries(Readers readers, IndexTerms terms, List<Column> carried) {
     private static final int MOST_ROWS_TO_KEEP = 1 << 18;
     private static final int SHARE_OF_CACHE = 16;
@@ -67,7 +64,7 @@ record FileEntries(Readers readers, IndexTerms terms, List<Column> carried) {
     void forEach(TableView view, DataFile file, KeyRanges sought, KeyVisitor visitor) {
         int[] rowsDone = {0};
         try {
-            keep(file.source())
+            Optional.ofNullable(ifKept(file.source()))
                     .ifPresentOrElse(
                             kept -> kept.forEach(0, visitor),
                             () -> search(file.source(), scan -> scan.seeking(sought::contains), (batch, position) -> {

@@ -1,17 +1,21 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Spares each lookup a scan of the many files that a followed table's source has just rewritten or added. */
+/** Spares lookups the work on very many rows that a followed table's source has just rewritten or added. */
 final class HeavyDebt {
     private static final int SMALL_RUNS_OF_ROWS = 4;
+    private static final int SMALL_RUNS_OF_ROWS_TO_KEEP = 256;
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
     private static final Duration LONGEST_WAIT_FOR_PROGRESS = Duration.ofSeconds(8);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
@@ -19,23 +23,27 @@ final class HeavyDebt {
     private record Sighting(long fileId, long nanos) {}
 
     private final Scheduler scheduler;
+    private final Readers readers;
     private final TableSource source;
     private final long mostRowsToScan;
+    private final long mostRowsToKeep;
     /** By index id. */
     private final Map<Long, Sighting> sightings = new ConcurrentHashMap<>();
 
-    HeavyDebt(Scheduler scheduler, TableSource source, long smallRunRows) {
-        this.scheduler = scheduler;
+    HeavyDebt(Readers readers, TableSource source, long smallRunRows) {
+        this.scheduler = readers.scheduler();
+        this.readers = readers;
         this.source = source;
+        this.mostRowsToKeep = SMALL_RUNS_OF_ROWS_TO_KEEP * smallRunRows;
         this.mostRowsToScan = SMALL_RUNS_OF_ROWS * smallRunRows;
     }
 
-    /** Pins a lookup of the latest instant to the last one before the debt, if its lag allows that. */
+    /** Pins a lookup of the latest instant to the last one before much debt that is yet to be read, if its lag allows that. */
     ReadOptions avoidedBy(ReadOptions options, TableState state, long indexId) {
         if (options.maxLag().isZero()
                 || options.at() != null
                 || options.after() != null
-                || !(firstTooMany(state, indexId, state.instant()) instanceof DataFile file)) {
+                || !(firstTooMany(state, indexId, state.instant(), DebtRuns::has) instanceof DataFile file)) {
             return options;
         }
         long before = file.addedAt() - 1;
@@ -46,11 +54,11 @@ final class HeavyDebt {
                 : options;
     }
 
-    /** A state in which the workers have indexed most of it, unless they are not getting on. */
+    /** A state in which the workers have indexed most of what does not fit memory, unless they are not getting on. */
     TableState awaitPayment(TableState first, long indexId, long instant) {
         TableState state = first;
         long startNanos = scheduler.nanoTime();
-        while (firstTooMany(state, indexId, instant) instanceof DataFile file
+        while (firstTooMany(state, indexId, instant, DebtRuns::mayKeep) instanceof DataFile file
                 && source.readWorkers().count() > 0
                 && scheduler.since(firstSeen(indexId, file)).compareTo(LONGEST_WAIT_FOR_PROGRESS) < 0
                 && scheduler.since(startNanos).compareTo(LONGEST_WAIT) < 0) {
@@ -74,15 +82,22 @@ final class HeavyDebt {
                 .nanos();
     }
 
-    /** The file with which the instant's debt, from the oldest on, becomes too much to scan. */
-    private @Nullable DataFile firstTooMany(TableState state, long indexId, long instant) {
+    /** The file with which the instant's debt, from the oldest on, becomes too much to read or to keep. */
+    private @Nullable DataFile firstTooMany(
+            TableState state, long indexId, long instant, BiPredicate<DebtRuns, ParquetSource> inMemory) {
         if (state.following() == null) {
             return null;
         }
+        DebtRuns runs = new DebtRuns(readers, state.index(indexId).spec());
+        long rowsToKeep = Math.min(mostRowsToKeep, runs.mostRows());
         long rows = 0;
         for (long id : state.index(indexId).coverage().debt()) {
             if (state.file(id) instanceof DataFile file && file.visibleAt(instant)) {
-                rows += file.rows();
+                if (file.rows() <= rowsToKeep && inMemory.test(runs, file.source())) {
+                    rowsToKeep -= file.rows();
+                } else {
+                    rows += file.rows();
+                }
                 if (rows > mostRowsToScan) {
                     return file;
                 }

@@ -241,16 +241,16 @@ final class NewsLoader {
         /** An own table's comes with its {@link PartFeed parts}. */
         private void wantDebt(Index index) {
             IndexSpec spec = index.spec();
-            if (state.following() == null
-                    || !spec.covering()
-                    || index.coverage().debt().size() > MOST_FILES_OF_DEBT) {
+            if (state.following() == null || index.coverage().debt().size() > MOST_FILES_OF_DEBT) {
                 return;
             }
             for (long id : index.coverage().debt()) {
                 if (state.file(id) instanceof DataFile file && !file.removed()) {
-                    want(List.of(new DebtId(index.id(), id)), true, FileEntries.bytesToLoad(file.source()), ahead -> {
-                        var unused = new FileEntries(ahead, spec.terms(), spec.carried()).keep(file.source());
-                    });
+                    want(
+                            List.of(new DebtId(index.id(), id)),
+                            true,
+                            FileEntries.bytesToLoad(file.source()),
+                            ahead -> new DebtRuns(ahead, spec).prepare(file.source()));
                 }
             }
         }

@@ -125,13 +125,15 @@ final class PartFeed {
             for (Index index : busy.in(state)) {
                 IndexSpec spec = index.spec();
                 boolean ofRecordKey = spec.encodesKeyOf(state.schema());
-                FileEntries entries = new FileEntries(ofRecordKey ? atHand : lasting, spec.terms(), spec.carried());
+                FileEntries entries = new FileEntries(atHand, spec.terms(), spec.carried());
                 List<Shard> shards = part.entries().get(index.id());
                 if (ofRecordKey && !spec.covering()) {
                     ahead.parquet().prepareForFetches(file);
                 } else if (shards == null) {
-                    if (spec.covering()) {
+                    if (ofRecordKey) {
                         var unused = entries.keep(file);
+                    } else {
+                        new DebtRuns(lasting, spec).prepare(file);
                     }
                 } else if (!ofRecordKey) {
                     shards.forEach(shard -> lasting.runs().loadWhole(spec.layout(), shard));

@@ -96,8 +96,7 @@ public final class TableReader {
         this.readers = Readers.of(context);
 
         this.source = source;
-        this.heavyDebt =
-                new HeavyDebt(context.scheduler(), source, context.settings().smallRunRows());
+        this.heavyDebt = new HeavyDebt(readers, source, context.settings().smallRunRows());
         this.maps = new PageMaps(readers, source);
         this.timeUnits = source.timeUnits();
         this.recovery = new Recovery(source);

@@ -13,6 +13,7 @@ public final class RunBuilder {
     private final DirectoryBuilder directory;
     private @Nullable Workspace workspace;
     private byte[] blocks = {};
+    private final int firstRow;
     private int rows;
 
     public RunBuilder(Layout layout) {
@@ -20,12 +21,18 @@ public final class RunBuilder {
     }
 
     RunBuilder(Layout layout, RunLimits limits) {
+        this(layout, limits, 0);
+    }
+
+    /** For the rows from this one on. */
+    RunBuilder(Layout layout, RunLimits limits, int firstRow) {
+        this.firstRow = firstRow;
         directory = new DirectoryBuilder(layout, false);
         workspace = Workspace.take(layout, limits, this::append);
     }
 
     public void add(KeyBatch keys) {
-        unfinished().sorter.add(keys, 0, keys.count(), rows);
+        unfinished().sorter.add(keys, 0, keys.count(), firstRow + rows);
         rows = Math.addExact(rows, keys.rows());
     }
 

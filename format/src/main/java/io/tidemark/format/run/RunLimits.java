@@ -32,6 +32,10 @@ record RunLimits(
         this(sortBytes, mergeReadBytes, blockEntries, shardBlocks, wholeShardBytes, writeBytes, null);
     }
 
+    RunLimits withBlockEntries(int entries) {
+        return new RunLimits(sortBytes, mergeReadBytes, entries, shardBlocks, wholeShardBytes, writeBytes, shape);
+    }
+
     RunLimits with(@Nullable EntryShape fields) {
         return new RunLimits(sortBytes, mergeReadBytes, blockEntries, shardBlocks, wholeShardBytes, writeBytes, fields);
     }

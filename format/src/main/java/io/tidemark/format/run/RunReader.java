@@ -118,12 +118,33 @@ public final class RunReader {
                 Span.of(Layout.SORTED, ranges),
                 entries.backwards(),
                 entries::wants,
-                (block, entry, fileId, position) -> {
-                    SortedBlock sorted = (SortedBlock) block;
-                    int key = sorted.walkTo(entry);
-                    entries.accept(
-                            sorted.keyBytes, sorted.keyOffsets[key], sorted.keyOffsets[key + 1], fileId, position);
-                });
+                withKeys(entries));
+    }
+
+    /** The same in a run in memory, which stands for this file. Its entries come in no order. */
+    public void find(MemoryRun run, long fileId, List<KeyRange> ranges, HitConsumer hits) {
+        visit(run, fileId, ranges, (block, entry, id, position) -> hits.accept(id, position));
+    }
+
+    public void findKeys(MemoryRun run, long fileId, List<KeyRange> ranges, KeyConsumer entries) {
+        visit(run, fileId, ranges, withKeys(entries));
+    }
+
+    private static Visitor withKeys(KeyConsumer entries) {
+        return (block, entry, fileId, position) -> {
+            SortedBlock sorted = (SortedBlock) block;
+            int key = sorted.walkTo(entry);
+            entries.accept(sorted.keyBytes, sorted.keyOffsets[key], sorted.keyOffsets[key + 1], fileId, position);
+        };
+    }
+
+    private void visit(MemoryRun run, long fileId, List<KeyRange> ranges, Visitor visitor) {
+        List<Span> spans = Span.of(run.layout, ranges);
+        List<Stretch> stretches = new ArrayList<>();
+        run.shards.forEach(shard -> plan(shard, spans, stretches));
+        Walk walk = new Walk(run.layout, run.of(fileId), spans, (key, id, first, last) -> true, visitor);
+        stretches.forEach(stretch -> walk.through(stretch, read(stretch), false));
+        SPARE_BLOCKS.giveBack(run.layout, walk.block);
     }
 
     /** The key that a search of a sorted run comes to after about that many blocks, or null if it ends before. */

@@ -107,7 +107,7 @@ public final class ShardReader {
         }
     }
 
-    private static ShardReader ofBytes(byte[] bytes, Slice slice) {
+    static ShardReader ofBytes(byte[] bytes, Slice slice) {
         int length = bytes.length < Long.BYTES ? -1 : (int) Bits.getLong(bytes, bytes.length - Long.BYTES);
         if (length < 0 || length > bytes.length) {
             throw new DamagedObjectException(slice.location(), "it does not end with a run directory");

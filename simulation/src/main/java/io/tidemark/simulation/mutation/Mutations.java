@@ -233,22 +233,18 @@ final class Mutations {
             new Mutation(
                     "cache-columns",
                     "A cache key holds how its file was read",
-                    "Key the hashes of a file in debt by the file and the index's id",
-                    new Edit("DebtScan", "IndexTerms terms) implements CacheKey", "long index) implements CacheKey"),
-                    new Edit(
-                            "DebtScan",
-                            "new HashesKey(file.source(), index.terms())",
-                            "new HashesKey(file.source(), index.id())")),
+                    "Key the run of a file in debt by the file and the index's id",
+                    new Edit("DebtRuns", "Layout layout, IndexTerms terms, List<Column> carried)", "long index)"),
+                    new Edit("DebtRuns", "index.layout(), index.terms(), index.carried());", "index.id());")),
             new Mutation(
                     "cache-file",
                     "A cache key tells a new file from the one that was at its path",
-                    "Key those hashes by the path and the columns",
+                    "Key that run by the path and the columns",
+                    new Edit("DebtRuns", "Key(ParquetSource origin,", "Key(io.tidemark.store.Slice origin,"),
                     new Edit(
-                            "DebtScan", "HashesKey(ParquetSource origin,", "HashesKey(io.tidemark.store.Slice origin,"),
-                    new Edit(
-                            "DebtScan",
-                            "new HashesKey(file.source(),",
-                            "new HashesKey(new io.tidemark.store.Slice(file.source().location(), 0, 0),")),
+                            "DebtRuns",
+                            "new Key(file,",
+                            "new Key(new io.tidemark.store.Slice(file.location(), 0, 0),")),
             new Mutation(
                     "other-workers",
                     "A task that fails goes to the other workers",

@@ -20,12 +20,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Lookups just after a source has added more than is worth scanning. */
+/** Lookups just after a source has added more than a server keeps in memory. */
 class HeavyDebtTest {
     private static final int FILES = 8;
+
     private static final Duration LAG = Duration.ofSeconds(4);
 
     private int nextId;
+    private int rowsOfLaterFiles = 1000;
 
     @Test
     void aLookupWithALagReadsAnEarlierSnapshotUntilThatIsTooOld() {
@@ -60,6 +62,16 @@ class HeavyDebtTest {
     }
 
     @Test
+    void debtThatFitsMemoryHoldsNoLookupUp() {
+        rowsOfLaterFiles = 100;
+        tell((story, _) -> {
+            long startNanos = story.client.process().nanoTime();
+            assertThat(count(story, Duration.ZERO).count()).isEqualTo(nextId);
+            assertThat(story.client.process().since(startNanos)).isLessThan(Duration.ofSeconds(4));
+        });
+    }
+
+    @Test
     void onlyTheFirstLookupWaitsForWorkersThatDoNotGetOn() {
         tell((story, _) -> {
             assertThat(count(story, Duration.ZERO).stats().filesScanned()).isEqualTo(FILES);
@@ -76,7 +88,7 @@ class HeavyDebtTest {
                     story.cluster.source(),
                     story.cluster.world(),
                     () -> Stream.generate(() -> Story.row("p" + nextId++, 1L))
-                            .limit(100)
+                            .limit(nextId < 200 ? 100 : rowsOfLaterFiles)
                             .toList());
             story.cluster.oracle().follow(story.cluster.source());
             writer.appendForNow();

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class DebtScanTest {
+class DebtRunsTest {
     private final HandDrivenTable table = new HandDrivenTable();
 
     @AfterEach
@@ -85,7 +86,7 @@ class DebtScanTest {
                 super.read(slice, etag, target, targetOffset);
             }
         };
-        TableReader reader = new TableReader(table.contextWithCache(64 << 20).with(table.scheduler, store), table);
+        TableReader reader = new TableReader(table.contextWithCache(16 << 20).with(table.scheduler, store), table);
         assertThat(idsWith(reader, "by_postcode", "B")).containsExactly("k7");
         allReading.set(new CountDownLatch(lookups));
 
@@ -94,6 +95,47 @@ class DebtScanTest {
                         lookups,
                         value -> table.scheduler.inTurn(() -> idsWith(reader, "by_postcode", value))))
                 .containsOnly(List.of("k7"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFileInDebtIsReadOnceHoweverManyLookupsNeedIt(boolean covering) {
+        table.createIndex("by_version", "version", covering ? new String[] {"postcode"} : new String[0]);
+        int rows = 300_000;
+        table.upsertStoredAs(
+                table.schema.columns(),
+                IntStream.range(0, rows)
+                        .mapToObj(i -> new Object[] {"k" + i, "A", (long) (i % (rows / 2))})
+                        .toList());
+        String file =
+                table.fresh().retainedFiles().findFirst().orElseThrow().source().location();
+        table.settle();
+        AtomicInteger reads = new AtomicInteger();
+        ObjectStore store = new ForwardingStore(table.store) {
+            @Override
+            public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+                reads.addAndGet(slice.location().equals(file) ? 1 : 0);
+                super.read(slice, etag, target, targetOffset);
+            }
+        };
+        TableReader reader = new TableReader(table.contextWithCache(256 << 20).with(table.scheduler, store), table);
+        assertThat(positionsOf(reader, 0)).containsExactly(0L, rows / 2L);
+        assertThat(reads.getAndSet(0)).isPositive();
+
+        for (long value : List.of(1L, 77_777L, rows / 2L - 1)) {
+            assertThat(positionsOf(reader, value)).containsExactly(value, value + rows / 2);
+        }
+        assertThat(positionsOf(reader, rows)).isEmpty();
+        assertThat(reads).hasValue(0);
+    }
+
+    private static List<Object> positionsOf(TableReader reader, long version) {
+        List<Object> positions = new ArrayList<>();
+        try (Answer rows =
+                reader.lookup("by_version", _ -> Condition.equalTo(version), ReadOptions.LATEST.withAddresses())) {
+            rows.forEachRemaining(row -> positions.add(row[1]));
+        }
+        return positions;
     }
 
     @Test
