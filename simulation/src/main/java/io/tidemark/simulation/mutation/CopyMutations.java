@@ -10,7 +10,7 @@ final class CopyMutations {
                     "copy-claimed",
                     "A successor claims the name of its first slot's copy",
                     "Fence without that",
-                    new Edit("SlotWriter", "log.copies().claim(slot)", "true")),
+                    new Edit("NumberedWriter", "log.copies().claim(slot)", "true")),
             new Mutation(
                     "claims-stay",
                     "No claim is ever deleted",
@@ -25,42 +25,44 @@ final class CopyMutations {
                     "copy-asked",
                     "A reader asks whether an absent slot has a copy",
                     "Ask only the witness",
-                    new Edit("LossCheck", "log.copies().has(slot)", "false")),
+                    new Edit("NumberedReader", "log.copies().has(slot)", "false")),
             new Mutation(
                     "copies-stay",
                     "Only a trim deletes a slot's copy",
                     "Delete copies with the witness's entries",
                     new Edit(
-                            "WitnessWriter",
-                            "witness.forgetThrough(through);",
-                            "witness.copies().forgetThrough(through); witness.forgetThrough(through);")),
+                            "Witness",
+                            "store.delete(entries(",
+                            "store.delete(store.list(folder + COPIES, 9999).stream()"
+                                    + ".filter(copy -> copy.size() > EMPTY.length).map(ObjectInfo::location)"
+                                    + ".filter(copy -> LogNames.number(copy) <= number).toList()); store.delete(entries(")),
             new Mutation(
                     "copy-read",
                     "A copy stands in for a slot that is on its way",
                     "Take that slot for lost",
-                    new Edit("TableLog", "slot <= reached.get()", "false")),
+                    new Edit("NumberedLog", "slot <= table.reached().get()", "false")),
             new Mutation(
                     "copy-stored",
                     "A successor first stores a slot that has only its copy",
                     "Fence after the hole",
-                    new Edit("SlotWriter", "log.storeFromItsCopy(before.slot());", "")),
+                    new Edit("NumberedWriter", "log.storeFromItsCopy(before.slot());", "")),
             new Mutation(
                             "every-hole",
                             "A reader crosses every slot that has only its copy",
                             "Stop at the second",
-                            new Edit("Timeline", "log.stalledSlots().mayHavePassed(end.slot() + 1)", "false"))
+                            new Edit("NumberedReader", "log.stalledSlots().mayHavePassed(end.slot() + 1)", "false"))
                     .shownBy("StalledPutTest#severalStalls*"),
             new Mutation(
                             "slot-after-claim",
                             "Where a store can be swapped, a slot is read back after the claim",
                             "Believe the put and the claim",
-                            new Edit("SlotWriter", "!isStillThere(slot, bytes, seemsLocked)", "false"))
+                            new Edit("NumberedWriter", "!isStillThere(slot, bytes, seemsLocked)", "false"))
                     .shownBy("BlankStoreTest#aSlotThatWent*"),
             new Mutation(
                             "read-after-claim",
                             "There a reader reads the last new slot again after the claim",
                             "Believe the first read and the claim",
-                            new Edit("LossCheck", "!batches.isEmpty() && log.mayBeSwapped()", "false"))
+                            new Edit("NumberedReader", "!batches.isEmpty() && log.mayBeSwapped()", "false"))
                     .shownBy("BlankStoreTest#aSlotThatIsGone*"),
             new Mutation(
                             "part-after-claim",
@@ -81,19 +83,19 @@ final class CopyMutations {
                             "hole-filled",
                             "A trim first waits for a stalled put",
                             "Trim around it",
-                            new Edit("TableLog", "stalledSlots().fillHolesThrough(checkpointSlot);", ""))
+                            new Edit("NumberedLog", "stalledSlots().fillHolesThrough(checkpointSlot);", ""))
                     .shownBy("StalledPutTest#aTrim*"),
             new Mutation(
                             "late-put-marked",
                             "A trim leaves stubs where a put has got no answer",
                             "Mark none",
-                            new Edit("SlotWriter", "!answered.isDone() ||", ""))
+                            new Edit("NumberedWriter", "!answered.isDone() ||", ""))
                     .shownBy("StalledPutTest#aPutThatIsOnItsWay*"),
             new Mutation(
                             "lost-puts-marked",
                             "A trim leaves stubs where a lost sequencer was writing",
                             "Mark none",
-                            new Edit("SlotWriter", "markPutsOfTheLastSequencer(before);", ""))
+                            new Edit("NumberedWriter", "markPutsOfTheLastSequencer(before);", ""))
                     .shownBy("StalledPutTest#norCanThat*"));
 
     private CopyMutations() {}

@@ -78,7 +78,7 @@ final class GrowthMutations {
                     "Trimming spares the parts of the checkpoint that it trims to",
                     "Delete those too",
                     new Edit(
-                            "TableLog",
+                            "CheckpointStore",
                             "slotOf(location) < checkpointSlot",
                             "slotOf(location) < checkpointSlot + (location.contains(PART) ? 1 : 0)")));
 

@@ -4,7 +4,7 @@ import java.util.List;
 
 /** The rules that keep a lost object from being taken for "none". */
 final class LossMutations {
-    static final Edit NO_LOOK_BEHIND_THE_SLOT = new Edit("SlotWriter", "!timeline.hadReached(slot)", "true");
+    static final Edit NO_LOOK_BEHIND_THE_SLOT = new Edit("NumberedWriter", "!hadReached(slot)", "true");
 
     static final List<Mutation> ALL = List.of(
             new Mutation(
@@ -17,7 +17,7 @@ final class LossMutations {
                     "A log that ends before its witness is damaged",
                     "Ignore the witness",
                     new Edit("LossCheck", "highest.ifPresent(this::reachAtLeast);", ""),
-                    new Edit("LossCheck", "log.nearWitness().has(slot)", "false")),
+                    new Edit("NumberedReader", "log.nearWitness().has(slot)", "false")),
             new Mutation(
                     "witness-missed",
                     "A log whose witness is gone is damaged",
@@ -32,7 +32,7 @@ final class LossMutations {
                     "second-witness",
                     "A separate log store has a witness of its own, which commits wait for",
                     "Wait for none",
-                    new Edit("SlotWriter", "witness.equals(log.nearWitness())", "false")),
+                    new Edit("WitnessWriter", "witness.equals(log.nearWitness())", "false")),
             new Mutation(
                     "slot-notes",
                     "A log that ends before a server's own note is damaged",
@@ -42,7 +42,7 @@ final class LossMutations {
                     "noted-token",
                     "A log whose slot is not the one in a server's note is damaged",
                     "Go by the slot's number",
-                    new Edit("LossCheck", "!token.equals(note.token())", "false")),
+                    new Edit("NumberedReader", "!token.equals(note.token())", "false")),
             new Mutation(
                     "restore-seen",
                     "A canary that was put back begins an era",
@@ -82,12 +82,12 @@ final class LossMutations {
                     "lost-boundary",
                     "A checkpoint shows a trim whose boundary was lost",
                     "Go by the boundaries alone",
-                    new Edit("TableLog", "distrustedThrough.get() < slot &&", "")),
+                    new Edit("NumberedLog", "distrustedThrough.get() < slot &&", "")),
             new Mutation(
                             "writer-checkpoint",
                             "After a gap, the sequencer checks that no checkpoint has passed its slot",
                             "Lose no fence, and don't look behind the slot; go by the boundaries alone",
-                            new Edit("SlotWriter", "log.latestCheckpointSlot() < slot", "true"))
+                            new Edit("NumberedWriter", "log.latestCheckpointSlot() < slot", "true"))
                     .after(NO_LOOK_BEHIND_THE_SLOT, new Edit("Losses", ", this::loseFence", "")),
             new Mutation(
                     "lost-fence",

@@ -42,9 +42,9 @@ final class Mutations {
                             "writer-boundary",
                             "The sequencer checks the boundary after each put",
                             "Lose no objects, and make no checks after a gap; reply without that check",
-                            new Edit("SlotWriter", "Optional.of(log.trusts(slot))", "Optional.of(true)"))
+                            new Edit("NumberedWriter", "Optional.of(log.trusts(slot))", "Optional.of(true)"))
                     .after(
-                            new Edit("SlotWriter", "(gap &&", "(false &&"),
+                            new Edit("NumberedWriter", "(gap &&", "(false &&"),
                             LossMutations.NO_LOOK_BEHIND_THE_SLOT,
                             new Edit("Ending", "new Losses(cluster, client).tryOne();", "")),
             new Mutation(
@@ -52,23 +52,23 @@ final class Mutations {
                     "An overdue log put counts only once one of its copies is answered",
                     "Take it for won",
                     new Edit(
-                            "SlotWriter",
+                            "Insistence",
                             "first = first.applyToEither(scheduler.fork(request), answer -> answer);",
                             "first = CompletableFuture.completedFuture(Optional.of(true));")),
             new Mutation(
                     "follower-boundary",
                     "Followers check the boundary before they trust a slot or its absence",
                     "Follow without that check",
-                    new Edit("Timeline", "if (!log.trusts(reached.slot() + 1))", "if (false)")),
+                    new Edit("NumberedReader", "if (!log.trusts(reached.slot() + 1))", "if (false)")),
             new Mutation(
                     "single-boundary",
                     "Boundaries are immutable, and the highest counts",
                     "Keep one boundary and overwrite it",
                     new Edit(
-                            "TableLog",
+                            "NumberedLog",
                             "store.putIfAbsent(boundaryName(raised.generation()),",
                             "store.put(boundaryName(1),"),
-                    new Edit("TableLog", "boundaryName(known.generation() + 1)", "boundaryName(1)")));
+                    new Edit("NumberedLog", "boundaryName(known.generation() + 1)", "boundaryName(1)")));
 
     private static final List<Mutation> TABLES = List.of(
             new Mutation(

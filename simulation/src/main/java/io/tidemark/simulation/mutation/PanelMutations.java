@@ -31,13 +31,13 @@ final class PanelMutations {
                     "fence-announced",
                     "A new sequencer tells a panelist before it acknowledges anything",
                     "Tell nobody",
-                    new Edit("Timeline", "announce(durable.slot()).run();", "")),
+                    new Edit("Timeline", "view.announce(durable.slot()).run();", "")),
             new Mutation(
                     "reading-announced",
                     "A server tells a panelist of what it found in the store before it shows that",
                     "Tell only of fences",
-                    new Edit("Timeline", "announce(from.slot() + batches.size())", "announce(0)"),
-                    new Edit("Timeline", "announce(reached.slot() + batches.size())", "announce(0)")),
+                    new Edit("NumberedReader", "announce(from.slot() + batches.size())", "announce(0)"),
+                    new Edit("NumberedReader", "announce(reached.slot() + batches.size())", "announce(0)")),
             new Mutation(
                     "whole-panel",
                     "A read hears from every panelist",

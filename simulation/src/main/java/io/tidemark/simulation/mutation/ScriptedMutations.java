@@ -9,13 +9,13 @@ final class ScriptedMutations {
                             "slot-claim",
                             "A slot is acknowledged only if its store has its claim",
                             "Believe the put",
-                            new Edit("SlotWriter", "log.stores().logsAreClaimed()", "true"))
+                            new Edit("NumberedWriter", "log.stores().logsAreClaimed()", "true"))
                     .shownBy("BlankStoreTest#noCommit*"),
             new Mutation(
                             "log-claim",
                             "A log is read only from a store that has its claim",
                             "Believe the store",
-                            new Edit("LossCheck", "!log.stores().logsAreClaimed()", "false"))
+                            new Edit("NumberedReader", "!log.stores().logsAreClaimed()", "false"))
                     .shownBy("BlankStoreTest#aBlankLog*"),
             new Mutation(
                             "part-claim",

@@ -109,6 +109,8 @@ class BlankStoreTest {
                     holdLooksForTheClaim(story, story.client.process().name());
             CompletableFuture<?> read = story.client.process().fork(reader::fresh);
             story.reach(looks.getFirst());
+            // The first look may be on its way before the slot has been read.
+            story.client.process().sleep(Duration.ofMillis(200));
 
             for (String name : List.of("log/%s/slots/%016d", "log/%s/witness/copies/%016d")) {
                 story.cluster.faults().hide(name.formatted(story.state().id(), slot + 1), Duration.ofSeconds(1));

@@ -13,7 +13,7 @@ import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.world.Fate;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.simulation.world.RarePath;
-import io.tidemark.timeline.log.SlotCopies;
+import io.tidemark.timeline.log.numbered.SlotCopies;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -45,7 +45,7 @@ public final class Namespaces {
                         "Cannot keep more than " + MAX_CHARACTERS + " characters of namespaces and their properties");
             }
             Smile.requireReadable(Smile.write(after), Version.class);
-            String location = FOLDER + TableLog.countdown(after.generation());
+            String location = FOLDER + LogNames.countdown(after.generation());
             if (store.putIfAbsent(location, VERSION.encode(after))
                     || read(location).token().equals(after.token())) {
                 witness.note(after.generation());
@@ -62,7 +62,7 @@ public final class Namespaces {
                 .orElse(new Version(0, "", TreePMap.empty()));
         if (latest.generation() < witnessed) {
             throw new DamagedObjectException(
-                    FOLDER + TableLog.countdown(witnessed),
+                    FOLDER + LogNames.countdown(witnessed),
                     "it is missing. Restore it, or give up its change by deleting " + witness.folder());
         }
         return latest;

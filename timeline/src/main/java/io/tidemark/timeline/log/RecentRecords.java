@@ -25,8 +25,8 @@ final class RecentRecords {
                     .limit(Math.min(unread, PARALLEL_READS))
                     .boxed()
                     .toList();
-            for (Optional<byte[]> bytes : scheduler.map(slots, PARALLEL_READS, log::read)) {
-                Batch batch = bytes.isEmpty() ? null : TableLog.decode(bytes.get(), log.slot(slot));
+            for (Optional<byte[]> bytes : scheduler.map(slots, PARALLEL_READS, log.numbered()::read)) {
+                Batch batch = bytes.isEmpty() ? null : TableLog.decode(bytes.get(), log.describe(slot));
                 // A deposed sequencer may have filled a trimmed slot.
                 if (batch == null || !batch.token().equals(token)) {
                     return true;

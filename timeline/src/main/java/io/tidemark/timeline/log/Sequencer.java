@@ -9,6 +9,7 @@ import io.tidemark.timeline.change.Draft;
 import io.tidemark.timeline.change.Fenced;
 import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.change.StateMachine;
+import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.change.Verdict;
 import io.tidemark.timeline.state.PassedTime;
 import io.tidemark.timeline.state.Stamp;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -67,7 +69,7 @@ public final class Sequencer implements AutoCloseable {
     private final Scheduler scheduler;
     private final long inheritedInstant;
     private final long startMillis;
-    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final CompletableFuture<Void> ended;
     private final Signal changes = new Signal();
     private final SlotWriter slots;
     private final Deque<Request> queue = new ArrayDeque<>();
@@ -79,13 +81,21 @@ public final class Sequencer implements AutoCloseable {
     private volatile long longestWriteMillis;
     private volatile OptionalLong writingSinceNanos = OptionalLong.empty();
 
-    private Sequencer(Timeline timeline, Scheduler scheduler, Head head) {
+    private Sequencer(
+            Timeline timeline, Scheduler scheduler, Head head, SlotWriter slots, CompletableFuture<Void> ended) {
         this.timeline = timeline;
         this.scheduler = scheduler;
         this.head = head;
         this.inheritedInstant = head.state().instant();
         this.startMillis = scheduler.nowMillis();
-        this.slots = new SlotWriter(timeline, scheduler, ended);
+        this.slots = slots;
+        this.ended = ended;
+    }
+
+    /** Makes the table, with this server as its sequencer. Throws {@code unavailable} if another creation has its id. */
+    public static Sequencer create(Timeline timeline, Scheduler scheduler, TableCreated created, String url) {
+        Head first = timeline.log().create(created, scheduler.nowMillis());
+        return takeOver(timeline, scheduler, timeline.publish(first), url);
     }
 
     /** Writes a fence in the slot after {@code end}. Throws {@code unavailable} if another writer gets there first. */
@@ -94,13 +104,12 @@ public final class Sequencer implements AutoCloseable {
     }
 
     /** @param firstInstant the era's. A table that is below it skips there, which every node must be able to read. */
-    public static Sequencer takeOver(Timeline timeline, Scheduler scheduler, Head end, String url, long firstInstant) {
-        Sequencer sequencer = new Sequencer(timeline, scheduler, end);
+    public static Sequencer takeOver(Timeline timeline, Scheduler scheduler, Head seen, String url, long firstInstant) {
+        CompletableFuture<Void> ended = new CompletableFuture<>();
+        SlotWriter slots = timeline.writer(ended);
+        Head end = slots.succeed(seen, seen.state().instant() < firstInstant).orElseThrow(Sequencer::deposed);
+        Sequencer sequencer = new Sequencer(timeline, scheduler, end, slots, ended);
         boolean skips = end.state().instant() < firstInstant;
-        // After a restore, the instants of a draft may have gone to another batch.
-        if (!skips && sequencer.slots.finishesStalledPutAfter(end)) {
-            throw deposed();
-        }
         if (skips) {
             // A table that has rested since an upgrade is still at its old level.
             sequencer.submit(new LevelRaised(Fenced.SKIP_LEVEL), Duration.ZERO);
@@ -318,7 +327,7 @@ public final class Sequencer implements AutoCloseable {
         writingSinceNanos = OptionalLong.of(startNanos);
         // A refusal rests on the state too, so even a batch with no record must show that this is still the log's end.
         boolean durable = changes.isEmpty()
-                ? slots.isTheEnd(head)
+                ? isTheEnd()
                 : append(
                         new Batch(scheduler.uniqueName(), head.token(), timeMillis, changes, callers),
                         requests.getFirst().encoded(),
@@ -330,6 +339,11 @@ public final class Sequencer implements AutoCloseable {
             this.changes.raise();
         }
         return durable;
+    }
+
+    private boolean isTheEnd() {
+        return new Insistence(scheduler, ended)
+                .promptly(() -> Optional.of(timeline.fresh().slot() == head.slot()));
     }
 
     private boolean append(Batch batch, @Nullable EncodedChange encoded, TableState after) {

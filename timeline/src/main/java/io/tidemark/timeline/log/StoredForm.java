@@ -22,10 +22,10 @@ import java.io.UncheckedIOException;
 import java.util.stream.IntStream;
 
 /** One kind of log object: an {@link Envelope} around a zstd frame of a record in Smile. */
-record StoredForm<T>(Envelope envelope, Class<T> type) {
+public record StoredForm<T>(Envelope envelope, Class<T> type) {
     static final int COMPRESSION_LEVEL = 1;
 
-    byte[] encode(T value) {
+    public byte[] encode(T value) {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         try (OutputStream compressed =
                 new ZstdOutputStreamNoFinalizer(body, RecyclingBufferPool.INSTANCE, COMPRESSION_LEVEL)) {
@@ -36,7 +36,7 @@ record StoredForm<T>(Envelope envelope, Class<T> type) {
         return envelope.seal(body.toByteArray());
     }
 
-    T decode(byte[] sealed, String location) {
+    public T decode(byte[] sealed, String location) {
         // Each version only adds to what the earlier ones can hold.
         Envelope used = Envelope.versionOf(
                 sealed,

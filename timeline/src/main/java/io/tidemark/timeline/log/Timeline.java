@@ -1,28 +1,23 @@
 package io.tidemark.timeline.log;
 
-import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.Signal;
 import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.log.numbered.NumberedReader;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One server's view of a table's log. It follows the log, and gives reads that see every acknowledged commit. */
 public final class Timeline {
-    private static final int MAX_READ_AHEAD = 32;
-    private static final int SLOTS_PER_BOUNDARY_CHECK = 512;
-
     /** A read waits this long for the confirmation in flight, and then starts its own beside it. */
     private static final Duration PATIENCE = Duration.ofMillis(10);
 
@@ -37,7 +32,6 @@ public final class Timeline {
 
     private static final int MOST_OVERTAKERS = 4;
     private static final int MOST_SIGHTINGS = 4;
-    private static final int MOST_BYTES_TO_REPLAY_TWICE = 256 << 10;
 
     /** Hears of a new slot two requests before it is confirmed, and so also of one that is no part of the history. */
     public interface Lookout {
@@ -63,6 +57,8 @@ public final class Timeline {
     private final Lookout lookout;
     private final Scheduler scheduler;
     private final LossCheck losses;
+    private final View view = new View();
+    private final NumberedReader numbered;
     private final Signal advances = new Signal();
     private volatile Head head = Head.START;
     private @Nullable CompletableFuture<Head> nextConfirmation;
@@ -91,6 +87,7 @@ public final class Timeline {
         this.lookout = lookout;
         this.scheduler = scheduler;
         this.losses = new LossCheck(log, scheduler);
+        this.numbered = log.numbered().reader(view, losses, scheduler);
     }
 
     public TableLog log() {
@@ -141,7 +138,7 @@ public final class Timeline {
 
     private Head await(CompletableFuture<Head> confirmation) {
         if (head.slot() > 0 && !scheduler.awaitDone(confirmation, PATIENCE) && claimToOvertake(confirmation)) {
-            complete(confirmation, this::overtake);
+            complete(confirmation, true);
             synchronized (this) {
                 overtakers--;
             }
@@ -156,10 +153,8 @@ public final class Timeline {
 
     /** Applies the slots after a head as their sequencer has handed them on, which it does only once they are durable. */
     public void extend(Head from, List<byte[]> published) {
-        for (int i = 0; i < Math.min(published.size(), MOST_SIGHTINGS); i++) {
-            sight(from.slot() + 1 + i, published.get(i));
-        }
-        advance(replay(from, published));
+        view.sight(from.slot(), published);
+        view.advance(view.replay(from, published, log::describe));
     }
 
     /** As {@link #promise}, and catches up with it. */
@@ -173,11 +168,10 @@ public final class Timeline {
 
     /** As {@link #fresh}, but also makes sure that the end found is not a hole left by a lost slot. */
     public Head freshAndWhole() {
-        boolean witnessed = losses.beforeFencing(head);
-        Head end = fresh();
-        if (log.exists(end.slot() + 2) && fresh().slot() == end.slot()) {
-            throw log.missingSlot(end.slot() + 1);
-        }
+        CompletableFuture<?> asked = losses.askWitness();
+        numbered.beforeFencing(head);
+        boolean witnessed = losses.awaitBeforeFencing(asked);
+        numbered.requireNoHoleAfter(fresh());
         if (!witnessed && !losses.inStep()) {
             return freshAndWhole();
         }
@@ -195,12 +189,8 @@ public final class Timeline {
         return loaded() ? OptionalLong.empty() : losses.lostInstant();
     }
 
-    boolean hasWitness() {
-        return losses.hasWitness();
-    }
-
-    boolean hadReached(long slot) {
-        return losses.hadReached(slot);
+    SlotWriter writer(CompletableFuture<?> ended) {
+        return log.numbered().writer(losses, scheduler, ended);
     }
 
     /** Frees the memory of a table that is known to be dropped, and returns what remains. */
@@ -215,25 +205,13 @@ public final class Timeline {
         return advances;
     }
 
-    private Head advance(Head durable) {
-        if (durable.slot() > head.slot()) {
-            log.note(durable);
-        }
-        return publish(durable);
-    }
-
     /** For this server's sequencer. Other servers ask only the sequencer that they know, so a change of it is announced. */
     void tellOthers(Head durable, byte[] batch) {
         if (durable.state().leader().epoch() != head.state().leader().epoch()) {
-            announce(durable.slot()).run();
+            view.announce(durable.slot()).run();
             herald.fenced(durable.slot());
         }
         herald.published(durable, batch);
-    }
-
-    /** What a reader finds in the store may not be published yet, and no later read may go back on it. */
-    private Runnable announce(long slot) {
-        return slot > head.slot() ? herald.announce(slot) : () -> {};
     }
 
     Head publish(Head durable) {
@@ -249,7 +227,7 @@ public final class Timeline {
 
     private void confirm(CompletableFuture<Head> confirmation) {
         long startNanos = scheduler.nanoTime();
-        complete(confirmation, () -> head.slot() == 0 ? load() : advance(readToEnd(head)));
+        complete(confirmation, false);
         slow = scheduler.since(startNanos).compareTo(SLOW) > 0;
         CompletableFuture<Head> next;
         synchronized (this) {
@@ -262,43 +240,14 @@ public final class Timeline {
         }
     }
 
-    private void complete(CompletableFuture<Head> confirmation, Supplier<Head> findEnd) {
+    private void complete(CompletableFuture<Head> confirmation, boolean overtaking) {
         long startNanos = scheduler.nanoTime();
         if (tryingSinceNanos == null || isForgotten(failedNanos)) {
             tryingSinceNanos = startNanos;
         }
         failedNanos = null;
         try {
-            if (head.slot() == 0) {
-                losses.beforeLoading();
-            } else {
-                losses.beforeReading(head);
-            }
-            long promised = promisedInstant.get();
-            long promisedSlot = losses.mustReach();
-            Head end = findEnd.get();
-            // After a second reading, only a hole can hide what was acknowledged before the first.
-            for (boolean first = true;
-                    end.slot() >= promisedSlot
-                            && end.slot() < losses.mustReach()
-                            && (first || log.stalledSlots().mayHavePassed(end.slot() + 1));
-                    first = false) {
-                // Only a reading that begins after the witness has answered can show a loss.
-                promisedSlot = losses.mustReach();
-                end = findEnd.get();
-            }
-            if (end.slot() < promisedSlot || end.state().instant() < promised) {
-                // The slots may have gone in a trim whose boundary was lost at once.
-                log.distrustCheckpointedSlots(end.slot());
-                if (!log.trusts(end.slot() + 1)) {
-                    end = findEnd.get();
-                }
-            }
-            losses.requireReached(end, promisedSlot);
-            if (end.state().instant() < promised) {
-                throw log.missingSlot(end.slot() + 1);
-            }
-            losses.sawTheEnd(startNanos);
+            Head end = numbered.findEnd(head, overtaking);
             tryingSinceNanos = null;
             confirmation.complete(end);
         } catch (RuntimeException | Error e) {
@@ -328,126 +277,54 @@ public final class Timeline {
         return true;
     }
 
-    /** Leaves a checkpoint or a long stretch of the log to the confirmations that run in turn, so it is loaded once. */
-    private Head overtake() {
-        Head from = head;
-        List<byte[]> batches = readAfter(from.slot());
-        boolean light = batches.size() < SLOTS_PER_BOUNDARY_CHECK
-                && batches.stream().mapToLong(batch -> batch.length).sum() <= MOST_BYTES_TO_REPLAY_TWICE;
-        if (light) {
-            Runnable awaitWitness = losses.askAboutAbsent(from.slot() + batches.size() + 1);
-            Runnable awaitAnnounced = announce(from.slot() + batches.size());
-            Runnable awaitClaim = losses.askAboutClaim(from.slot(), batches);
-            if (log.trusts(from.slot() + 1)) {
-                awaitClaim.run();
-                awaitAnnounced.run();
-                Head end = advance(replay(from, batches));
-                awaitWitness.run();
-                return end;
-            }
-        }
-        return scheduler.await(join(Runnable::run));
-    }
-
-    private Head load() {
-        long promisedSlot = losses.mustReach();
-        Head end = readToEnd(checkpointAfter(Head.START).orElse(Head.START));
-        if (end.slot() == 0) {
-            throw log.missingSlot(1);
-        }
-        losses.requireReached(end, promisedSlot);
-        return advance(end);
-    }
-
-    private Head readToEnd(Head from) {
-        Head reached = from;
-        while (true) {
-            List<byte[]> batches = readAfter(reached.slot());
-            Runnable awaitWitness = losses.askAboutAbsent(reached.slot() + batches.size() + 1);
-            Runnable awaitAnnounced = announce(reached.slot() + batches.size());
-            Runnable awaitClaim = losses.askAboutClaim(reached.slot(), batches);
-            if (!log.trusts(reached.slot() + 1)) {
-                reached = checkpointAfter(reached).orElseThrow(log::missingCheckpoint);
-                continue;
-            }
-            awaitClaim.run();
-            reached = replay(reached, batches);
-            if (batches.size() < SLOTS_PER_BOUNDARY_CHECK) {
-                awaitWitness.run();
-                awaitAnnounced.run();
-                return reached;
-            }
-        }
-    }
-
-    private Head replay(Head from, List<byte[]> batches) {
-        Head reached = from;
-        for (byte[] batch : batches) {
-            // This server's own sequencer, or another confirmation, may have applied the slot already.
-            Head shared = head;
-            reached = shared.slot() == reached.slot() + 1 ? shared : log.replay(reached, batch);
-        }
-        return reached;
-    }
-
-    /** Reads up to the first absent slot, further ahead the longer the log turns out to be. */
-    private List<byte[]> readAfter(long slot) {
-        List<byte[]> batches = new ArrayList<>();
-        while (batches.size() < SLOTS_PER_BOUNDARY_CHECK) {
-            long next = slot + 1 + batches.size();
-            int ahead = Math.clamp(batches.size(), 1, MAX_READ_AHEAD);
-            Runnable awaitCopy = ahead == 1
-                    ? losses.askAboutCopy(next)
-                    : () -> losses.askAboutCopy(slot + 1 + batches.size()).run();
-            for (Optional<byte[]> batch :
-                    scheduler.map(LongStream.range(next, next + ahead).boxed().toList(), ahead, log::read)) {
-                if (batch.isEmpty()) {
-                    awaitCopy.run();
-                    return batches;
+    private final class View implements LogView {
+        @Override
+        public void sight(long after, List<byte[]> batches) {
+            for (int i = 0; i < Math.min(batches.size(), MOST_SIGHTINGS); i++) {
+                long slot = after + 1 + i;
+                byte[] batch = batches.get(i);
+                if (sighted.getAndAccumulate(slot, Math::max) < slot) {
+                    lookout.sighted(
+                            () -> TableLog.decode(batch, log.describe(slot)).changes());
                 }
-                if (batches.size() < MOST_SIGHTINGS) {
-                    sight(slot + 1 + batches.size(), batch.get());
-                }
-                batches.add(batch.get());
             }
         }
-        return batches;
-    }
 
-    private void sight(long slot, byte[] batch) {
-        if (sighted.getAndAccumulate(slot, Math::max) < slot) {
-            lookout.sighted(() -> log.changes(slot, batch));
+        /** What a reader finds in the store may not be published yet, and no later read may go back on it. */
+        @Override
+        public Runnable announce(long slot) {
+            return slot > head.slot() ? herald.announce(slot) : () -> {};
         }
-    }
 
-    private Optional<Head> checkpointAfter(Head reached) {
-        long slot = log.latestCheckpointSlot();
-        while (slot > reached.slot()) {
-            try {
-                return Optional.of(log.readCheckpoint(slot, reached.state(), scheduler));
-            } catch (DamagedObjectException trimmedOrDamaged) {
-                long newer = log.latestCheckpointSlot();
-                if (newer == slot) {
-                    return Optional.of(replayedThrough(slot).orElseThrow(() -> trimmedOrDamaged));
-                }
-                slot = newer;
+        @Override
+        public Head replay(Head from, List<byte[]> batches, LongFunction<String> locationOfSlot) {
+            Head reached = from;
+            for (byte[] batch : batches) {
+                // This server's own sequencer, or another confirmation, may have applied the slot already.
+                Head shared = head;
+                reached = shared.slot() == reached.slot() + 1
+                        ? shared
+                        : log.replay(reached, batch, locationOfSlot.apply(reached.slot() + 1));
             }
+            return reached;
         }
-        return Optional.empty();
-    }
 
-    /** What a damaged checkpoint held, from the one before it. Empty unless every slot between them is still there. */
-    private Optional<Head> replayedThrough(long checkpointSlot) {
-        long older = log.checkpointBefore(checkpointSlot);
-        Head reached = older == 0 ? Head.START : log.readCheckpoint(older, scheduler);
-        while (reached.slot() < checkpointSlot) {
-            List<byte[]> batches = readAfter(reached.slot());
-            // The oldest checkpoint passes for a trim, but slots from the first on show that there was none.
-            if (batches.isEmpty() || !(older == 0 ? log.hasNoBoundary() : log.trusts(reached.slot() + 1))) {
-                return Optional.empty();
+        @Override
+        public Head advance(Head confirmed) {
+            if (confirmed.slot() > head.slot()) {
+                log.note(confirmed);
             }
-            reached = replay(reached, batches);
+            return publish(confirmed);
         }
-        return Optional.of(reached);
+
+        @Override
+        public Head awaitSearchInTurn() {
+            return scheduler.await(join(Runnable::run));
+        }
+
+        @Override
+        public long promisedInstant() {
+            return promisedInstant.get();
+        }
     }
 }

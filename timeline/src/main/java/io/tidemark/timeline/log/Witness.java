@@ -16,6 +16,9 @@ public final class Witness {
     /** In the main store, so that it also outlives a log store that goes back. */
     private static final String FOLDER = "witness/";
 
+    /** The numbered log keeps its copies of slots here. */
+    public static final String COPIES = "copies/";
+
     private static final int CERTAIN_FROM_LEVEL = 5;
     private static final int PARALLEL_LOGS = 16;
     private static final byte[] EMPTY = new Envelope("TMWT", 1).seal(new byte[0]);
@@ -41,7 +44,7 @@ public final class Witness {
     }
 
     /** Whether this slot is stored only once its log's witness has an entry, so that having none is a loss too. */
-    static boolean precedes(Head head) {
+    public static boolean precedes(Head head) {
         return head.state().header().level() >= CERTAIN_FROM_LEVEL
                 && !head.state().header().dropped();
     }
@@ -63,12 +66,12 @@ public final class Witness {
         });
     }
 
-    String folder() {
+    public String folder() {
         return folder;
     }
 
-    void note(long number) {
-        store.putIfAbsent(folder + TableLog.countdown(number), EMPTY);
+    public void note(long number) {
+        store.putIfAbsent(folder + LogNames.countdown(number), EMPTY);
     }
 
     /** Zero for a series that only releases up to 0.3.0 have written. */
@@ -78,19 +81,19 @@ public final class Witness {
 
     /** A log's first entry is zero, and comes before its first slot. */
     OptionalLong newest() {
-        return entries(1).mapToLong(TableLog::countedDown).max();
+        return entries(1).mapToLong(LogNames::countedDown).max();
     }
 
     /** Cheaper than {@link #highest}, which is a listing. */
-    boolean has(long number) {
-        return store.stat(folder + TableLog.countdown(number)).isPresent();
+    public boolean has(long number) {
+        return store.stat(folder + LogNames.countdown(number)).isPresent();
     }
 
     /** The highest entry always stays. */
     void forgetThrough(long number) {
         store.delete(entries(Integer.MAX_VALUE)
                 .skip(1)
-                .filter(entry -> TableLog.countedDown(entry) <= number)
+                .filter(entry -> LogNames.countedDown(entry) <= number)
                 .toList());
     }
 
@@ -98,14 +101,10 @@ public final class Witness {
     private Stream<String> entries(int limit) {
         return store.list(folder, limit).stream()
                 .map(ObjectInfo::location)
-                .filter(entry -> !entry.startsWith(folder + SlotCopies.FOLDER));
+                .filter(entry -> !entry.startsWith(folder + COPIES));
     }
 
-    SlotCopies copies() {
-        return new SlotCopies(store, folder);
-    }
-
-    boolean isNear() {
+    public boolean isNear() {
         return store.distance().near();
     }
 

@@ -3,14 +3,15 @@ package io.tidemark.timeline.log;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps a log's {@link Witness} up with one sequencer. No commit fails for it. */
-final class WitnessWriter {
+public final class WitnessWriter {
     private static final Logger LOG = LoggerFactory.getLogger(WitnessWriter.class);
-    static final Duration LONGEST_WAIT = Duration.ofMillis(250);
+    public static final Duration LONGEST_WAIT = Duration.ofMillis(250);
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
     private static final int MOST_PUTS = 8;
     private static final int ENTRIES_PER_TIDYING = 64;
@@ -33,7 +34,13 @@ final class WitnessWriter {
     private volatile boolean overdue;
     private boolean tidying;
 
-    WitnessWriter(Witness witness, boolean awaited, Scheduler scheduler, CompletableFuture<?> ended) {
+    public static List<WitnessWriter> allOf(TableLog log, Scheduler scheduler, CompletableFuture<?> ended) {
+        return log.witnesses().stream()
+                .map(witness -> new WitnessWriter(witness, witness.equals(log.nearWitness()), scheduler, ended))
+                .toList();
+    }
+
+    private WitnessWriter(Witness witness, boolean awaited, Scheduler scheduler, CompletableFuture<?> ended) {
         this.witness = witness;
         this.scheduler = scheduler;
         this.ended = ended;
@@ -41,7 +48,7 @@ final class WitnessWriter {
     }
 
     /** Starts to note a slot that is stored. Running the result waits for that, unless an earlier put is overdue. */
-    Runnable begin(long slot) {
+    public Runnable begin(long slot) {
         synchronized (this) {
             wanted = slot;
             if (writing > 0 && (overdue || !awaited || writing == MOST_PUTS)) {

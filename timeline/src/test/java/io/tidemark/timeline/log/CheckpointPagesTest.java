@@ -57,7 +57,7 @@ class CheckpointPagesTest {
                 .as("a sample, and a put and a look for the page, its twin and the rest")
                 .hasValue(7);
         requests.set(0);
-        assertSame(log.readCheckpoint(2, before, scheduler), after);
+        assertSame(log.checkpoints().read(2, before, scheduler), after);
         assertThat(requests).as("for a server that has the earlier state").hasValue(2);
     }
 

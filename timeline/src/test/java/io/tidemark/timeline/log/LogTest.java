@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.store.MemoryStore;
@@ -63,7 +64,7 @@ class LogTest {
         ObjectStore alone = new MemoryStore();
         TableLog log = new TableLog(alone, "t1");
         log.create(Fixtures.HEADER, 0);
-        byte[] first = alone.get(log.slot(1));
+        byte[] first = alone.get(log.numbered().slot(1));
         Timeline timeline = new Timeline(log, scheduler);
         Sequencer sequencer = Sequencer.takeOver(timeline, scheduler, timeline.fresh(), "server");
         scheduler.await(sequencer.submit(Fixtures.commit("a"), Duration.ZERO));
@@ -74,7 +75,7 @@ class LogTest {
         }
         assertThat(log.holdsOnly(_ -> true, 9)).isTrue();
 
-        log.tryWrite(1, first);
+        log.numbered().tryWrite(1, first);
 
         assertThat(log.holdsOnly(_ -> true, 9)).isFalse();
     }
@@ -87,11 +88,13 @@ class LogTest {
         log.create(Fixtures.HEADER, 0);
         Head head = new Timeline(log, scheduler).fresh();
         log.writeCheckpoint(head);
-        log.copies().claim(0);
+        alone.put(
+                log.nearWitness().folder() + Witness.COPIES + LogNames.digits(0),
+                new Envelope("TMCL", 1).seal(new byte[0]));
         log.trimThrough(head.slot());
         assertThat(log.holdsOnly(_ -> false, 9)).isTrue();
 
-        alone.put(log.nearWitness().folder() + SlotCopies.FOLDER + kind + TableLog.digits(head.slot()), new byte[99]);
+        alone.put(log.nearWitness().folder() + Witness.COPIES + kind + LogNames.digits(head.slot()), new byte[99]);
 
         assertThat(log.holdsOnly(_ -> false, 9)).isFalse();
         log.trimThrough(head.slot());

@@ -1,6 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.engine.cleanup.KeptTimes;
+import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.log.WakeSchedule;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -208,6 +209,16 @@ final class HostedTables {
         synchronized (due) {
             return entries.poll();
         }
+    }
+
+    /** Makes a table that this server sequences from its first slot on. The wake schedule must have it as awake. */
+    HostedTable create(TableCreated created) {
+        HostedTable made = new HostedTable(host, this, created.header().id());
+        made.takeovers().create(created);
+        if (byId.put(created.header().id(), made) instanceof HostedTable openedTooSoon) {
+            openedTooSoon.release();
+        }
+        return made.started();
     }
 
     HostedTable open(String id) {

@@ -11,8 +11,8 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.repair.NewDeletes;
 import io.tidemark.timeline.change.LevelRaised;
+import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.log.Head;
-import io.tidemark.timeline.log.RightOfWay;
 import io.tidemark.timeline.log.Sequencer;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Leader;
@@ -269,7 +269,7 @@ final class TakeoverPolicy {
                 || isDeposed(end.state())
                 || ((vacant || silent) && end.state().leader().equals(leader));
         if (due && host.candidacy().stands() && !end.state().header().dropped()) {
-            takeOver(end);
+            lead(fence(end));
             synchronized (this) {
                 unansweredTakeovers += vacant || handedOver ? 0 : 1;
             }
@@ -299,7 +299,7 @@ final class TakeoverPolicy {
         }
         boolean asks = growing && !mayBeBusy() && host.candidacy().stands();
         if (asks) {
-            RightOfWay.ask(timeline.log(), scheduler, leader.epoch());
+            timeline.log().numbered().askToPause(scheduler, leader.epoch());
         }
         return asks;
     }
@@ -382,9 +382,13 @@ final class TakeoverPolicy {
         }
     }
 
-    private void takeOver(Head end) {
+    /** Makes the table, with this server as its sequencer. Nothing may {@link #watch} meanwhile. */
+    void create(TableCreated created) {
+        lead(Sequencer.create(timeline, host.node().scheduler(), created, host.url()));
+    }
+
+    private void lead(Sequencer sequencer) {
         Scheduler scheduler = host.node().scheduler();
-        Sequencer sequencer = fence(end);
         ownEpoch = sequencer.state().leader().epoch();
         NewDeletes newDeletes = new NewDeletes(host.node());
         Term term = new Term(
@@ -406,7 +410,7 @@ final class TakeoverPolicy {
                 host.fileRoom(),
                 hasName,
                 reader);
-        LOG.info("Sequencing table {} from instant {}", end.state().name(), ownEpoch);
+        LOG.info("Sequencing table {} from instant {}", sequencer.state().name(), ownEpoch);
         if (!host.lifetime().alive()) {
             resign();
         }

@@ -1,7 +1,8 @@
-package io.tidemark.timeline.log;
+package io.tidemark.timeline.log.numbered;
 
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.log.LogNames;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
@@ -28,10 +29,10 @@ final class LatePuts {
     private record Mark(String location, long millis, String token, long slot) {}
 
     private final ObjectStore store;
-    private final TableLog log;
+    private final NumberedLog log;
     private final String folder;
 
-    LatePuts(ObjectStore store, TableLog log) {
+    LatePuts(ObjectStore store, NumberedLog log) {
         this.store = store;
         this.log = log;
         this.folder = log.nearWitness().folder() + SlotCopies.FOLDER + "late/";
@@ -44,7 +45,7 @@ final class LatePuts {
 
     /** Returns the mark's name. */
     String mark(long millis, String previousToken, long slot) {
-        String name = folder + millis + "-" + previousToken + "-" + TableLog.digits(slot);
+        String name = folder + millis + "-" + previousToken + "-" + LogNames.digits(slot);
         store.putIfAbsent(name, SlotCopies.CLAIM);
         return name;
     }
@@ -99,6 +100,6 @@ final class LatePuts {
                 location,
                 Long.parseLong(name.substring(0, first)),
                 name.substring(first + 1, name.lastIndexOf('-')),
-                TableLog.number(location));
+                LogNames.number(location));
     }
 }

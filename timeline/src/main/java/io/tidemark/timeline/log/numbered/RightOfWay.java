@@ -1,4 +1,4 @@
-package io.tidemark.timeline.log;
+package io.tidemark.timeline.log.numbered;
 
 import io.tidemark.core.Scheduler;
 import java.time.Duration;
@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * A sequencer that never rests wins every race for the next slot. So a successor that cannot reach it asks it through the
  * store to pause. That only affects speed: the fence still decides.
  */
-public final class RightOfWay {
+final class RightOfWay {
     /** Enough for a fence. A successor that has died costs no more, unless the store is slow. */
     private static final Duration PAUSE = Duration.ofSeconds(2);
 
@@ -17,20 +17,20 @@ public final class RightOfWay {
 
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(300);
 
-    private final TableLog log;
+    private final NumberedLog log;
     private final Scheduler scheduler;
     private final AtomicInteger asked = new AtomicInteger();
     private int granted;
     private long lookedNanos;
 
-    RightOfWay(TableLog log, Scheduler scheduler) {
+    RightOfWay(NumberedLog log, Scheduler scheduler) {
         this.log = log;
         this.scheduler = scheduler;
         this.lookedNanos = scheduler.nanoTime();
     }
 
     /** Returns when the sequencer of that term has had time to notice. */
-    public static void ask(TableLog log, Scheduler scheduler, long epoch) {
+    static void ask(NumberedLog log, Scheduler scheduler, long epoch) {
         scheduler.start(() -> log.copies().addRequestToPause(epoch));
         scheduler.sleep(BETWEEN_LOOKS.plusMillis(100));
     }

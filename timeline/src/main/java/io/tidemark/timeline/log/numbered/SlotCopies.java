@@ -1,9 +1,11 @@
-package io.tidemark.timeline.log;
+package io.tidemark.timeline.log.numbered;
 
 import io.tidemark.core.Envelope;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.log.LogNames;
+import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
 import java.util.List;
@@ -19,7 +21,7 @@ import java.util.Optional;
 public final class SlotCopies {
 
     private static final int FEATURE_LEVEL = 4;
-    static final String FOLDER = "copies/";
+    static final String FOLDER = Witness.COPIES;
     static final byte[] CLAIM = new Envelope("TMCL", 1).seal(new byte[0]);
 
     private final ObjectStore store;
@@ -66,7 +68,7 @@ public final class SlotCopies {
     }
 
     private String requestToPause(long epoch, int number) {
-        return folder + "pause-" + number + "-" + TableLog.digits(epoch);
+        return folder + "pause-" + number + "-" + LogNames.digits(epoch);
     }
 
     Optional<byte[]> read(long slot) {
@@ -90,7 +92,7 @@ public final class SlotCopies {
     }
 
     boolean isThrough(long slot, String location) {
-        return location.startsWith(folder) && TableLog.number(location) <= slot;
+        return location.startsWith(folder) && LogNames.number(location) <= slot;
     }
 
     private Optional<byte[]> stored(long slot) {
@@ -102,6 +104,6 @@ public final class SlotCopies {
     }
 
     String name(long slot) {
-        return folder + TableLog.digits(slot);
+        return folder + LogNames.digits(slot);
     }
 }

@@ -1,8 +1,10 @@
-package io.tidemark.timeline.log;
+package io.tidemark.timeline.log.numbered;
 
 import io.tidemark.core.Envelope;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.log.Head;
+import io.tidemark.timeline.log.LogNames;
 import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -24,11 +26,11 @@ final class StalledSlots {
     private static final Envelope HOLE = new Envelope("TMGP", 1);
 
     private final ObjectStore store;
-    private final TableLog log;
+    private final NumberedLog log;
     private final String drafts;
     private final String holes;
 
-    StalledSlots(ObjectStore store, TableLog log) {
+    StalledSlots(ObjectStore store, NumberedLog log) {
         this.store = store;
         this.log = log;
         this.drafts = log.nearWitness().folder() + SlotCopies.FOLDER + "drafts/";
@@ -64,14 +66,14 @@ final class StalledSlots {
             return false;
         }
         // An empty one would pass for a claim, and stay for ever.
-        store.put(holes + TableLog.digits(slot), HOLE.seal(TableLog.digits(slot).getBytes(StandardCharsets.UTF_8)));
+        store.put(holes + LogNames.digits(slot), HOLE.seal(LogNames.digits(slot).getBytes(StandardCharsets.UTF_8)));
         return log.copies().put(slot, batch);
     }
 
     /** Whether the log may have gone on while this slot was absent. A trim takes the mark, so the boundary is asked after it. */
     boolean mayHavePassed(long slot) {
         return (store.capabilitiesOf(holes).locksNames() || log.mayBeSwapped())
-                && (store.stat(holes + TableLog.digits(slot)).isPresent() || log.isBelowBoundary(slot));
+                && (store.stat(holes + LogNames.digits(slot)).isPresent() || log.isBelowBoundary(slot));
     }
 
     /** Waits for as long as one is locked. */
@@ -85,7 +87,7 @@ final class StalledSlots {
         return !store.capabilitiesOf(holes).locksNames()
                 ? List.of()
                 : store.list(holes, Integer.MAX_VALUE).stream()
-                        .map(found -> TableLog.number(found.location()))
+                        .map(found -> LogNames.number(found.location()))
                         .toList();
     }
 
@@ -94,6 +96,6 @@ final class StalledSlots {
     }
 
     String draftName(String previousToken, long slot) {
-        return drafts + previousToken + "-" + TableLog.digits(slot);
+        return drafts + previousToken + "-" + LogNames.digits(slot);
     }
 }
