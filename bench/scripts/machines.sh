@@ -32,7 +32,8 @@ place() { echo "s3://$(bucket "$1")/$2?endpoint=http://$1"; }
 
 # The layout of a cluster is fixed, so a fresh one on the same stores needs another prefix.
 prefix=${CLUSTER_PREFIX:-tidemark}
-node=(--store "$(place "${stores[0]}" "$prefix")")
+node=()
+((${#stores[@]} == 0)) || node=(--store "$(place "${stores[0]}" "$prefix")")
 [[ -z ${log:-} ]] || node+=(--log-store "$(place "$log" "$prefix")")
 bench=()
 for store in "${stores[@]}"; do

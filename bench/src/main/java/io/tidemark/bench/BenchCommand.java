@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             GenerateCommand.class,
             StoresCommand.class,
             CustomerCommand.class,
+            ShareCommand.class,
             BuildCommand.class,
             WriteCommand.class,
             RiseCommand.class,

@@ -2,6 +2,7 @@ package io.tidemark.bench;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.tidemark.bench.lake.Lake;
+import io.tidemark.bench.lake.Shares;
 import io.tidemark.bench.rig.Console;
 import io.tidemark.bench.rig.ImitatedS3;
 import io.tidemark.bench.rig.Rig;
@@ -33,7 +34,6 @@ import picocli.CommandLine.Spec;
                 + " beside wide writers.",
         footer = "%nExample: tidemark bench customer --cpus 0-19 --minio-cpus 20-25 --workers 2")
 final class CustomerCommand implements Callable<Integer> {
-    private static final int S3_READS_PER_PREFIX = 5_500;
     private static final int CUSTOMER_CORES = 200;
     private static final int CUSTOMER_WRITERS = 200;
     private static final Duration HOLD = Duration.ofMinutes(2);
@@ -58,17 +58,18 @@ final class CustomerCommand implements Callable<Integer> {
     @Spec
     CommandSpec command;
 
-    @Option(names = "--seed", description = "Decides every value. Default: ${DEFAULT-VALUE}.")
-    long seed = 1;
+    @Mixin
+    CustomerTable table;
 
-    @Option(names = "--files", description = "Files before ingest begins. Default: ${DEFAULT-VALUE}.")
-    int files = 1_200;
+    @Option(
+            names = "--share",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "With --url and --listen, every machine that runs 'bench share'.")
+    List<String> shareStores = List.of();
 
-    @Option(names = "--rows-per-file", description = "Default: ${DEFAULT-VALUE}, which make 540 MB.")
-    int rowsPerFile = Lake.CUSTOMER_ROWS_PER_FILE;
-
-    @Option(names = "--key", description = "shipment (the default), composite, or none for writers that only append.")
-    TableShape.Key key = TableShape.Key.SHIPMENT;
+    @Option(names = "--no-verify", description = "Check the answers, but do not compare the indexes with a scan.")
+    boolean noVerify;
 
     @Option(names = "--way", split = ",", description = "follow or import. Default: both.")
     List<Way> ways = List.of(Way.values());
@@ -129,8 +130,11 @@ final class CustomerCommand implements Callable<Integer> {
         if (!(rate > 0) || upkeepSeconds < 1 || (prefixReads != null && prefixReads < 1)) {
             throw ErrorCode.INVALID.error("Invalid --rate, --upkeep-seconds or --prefix-reads: each must be above 0");
         }
-        TableShape shape = new TableShape(
-                seed, (long) files * rowsPerFile, rowsPerFile, TableShape.Width.CUSTOMER, key, TableShape.Ids.UUID);
+        if (shareStores.isEmpty() == rigOptions.servesOtherMachines()) {
+            throw ErrorCode.INVALID.error("A run on several machines needs --share, --listen and --url together");
+        }
+        TableShape shape = table.shape();
+        int files = table.files;
         // Bad options are refused before the table is made.
         traffic(Way.IMPORT, Load.INGEST);
         // Iceberg's library would log every commit.
@@ -139,12 +143,13 @@ final class CustomerCommand implements Callable<Integer> {
         try (SystemScheduler scheduler = new SystemScheduler();
                 ImitatedS3 s3 = new ImitatedS3(rigOptions, scheduler)) {
             console.say("Writing %,d rows in %,d files", shape.rows(), files);
-            Lake lake = new Lake(s3, scheduler, shape);
+            Shares shares = new Shares(scheduler, shareStores);
+            Lake lake = shareStores.isEmpty() ? new Lake(s3, scheduler, shape) : new Lake(s3, shares, shape);
             List<Run> runs = new ArrayList<>();
             for (Load load : loads) {
                 for (Way way : ways) {
                     console.say("Next: %s", title(way, load));
-                    runs.add(run(console, s3, lake, new Workload(shape, traffic(way, load)), way, load));
+                    runs.add(run(console, s3, shares, lake, new Workload(shape, traffic(way, load)), way, load));
                     lake.deleteLaterFiles();
                 }
             }
@@ -155,7 +160,7 @@ final class CustomerCommand implements Callable<Integer> {
         }
     }
 
-    private Run run(Console console, ImitatedS3 s3, Lake lake, Workload workload, Way way, Load load) {
+    private Run run(Console console, ImitatedS3 s3, Shares shares, Lake lake, Workload workload, Way way, Load load) {
         CustomerJob.Times times = new CustomerJob.Times(
                 Duration.ofSeconds(retainSeconds),
                 Duration.ofSeconds(sourceRetainSeconds),
@@ -164,11 +169,11 @@ final class CustomerCommand implements Callable<Integer> {
                 Duration.ofSeconds(lookupSeconds),
                 Duration.ofSeconds(mostIngestSeconds));
         try (Rig rig = new Rig(rigOptions, console, s3);
-                CustomerJob job = new CustomerJob(rig, s3, lake, workload, times)) {
-            int reads = prefixReads != null ? prefixReads : S3_READS_PER_PREFIX * rig.cores() / CUSTOMER_CORES;
+                CustomerJob job = new CustomerJob(rig, s3, shares, lake, workload, times)) {
+            int reads = prefixReads != null ? prefixReads : ImitatedS3.READS_PER_PREFIX * rig.cores() / CUSTOMER_CORES;
             // What writers add is read in proportion to their commits, and not to the cluster's size.
-            int laterReads =
-                    Math.max(reads, (int) (S3_READS_PER_PREFIX * Math.min(1, rate * writers / CUSTOMER_WRITERS)));
+            int laterReads = Math.max(
+                    reads, (int) (ImitatedS3.READS_PER_PREFIX * Math.min(1, rate * writers / CUSTOMER_WRITERS)));
             s3.limitPrefixes(path -> switch (Lake.Part.of(path)) {
                 case FIRST_FILES, CLUSTER_STORE -> reads;
                 case LATER_FILES, SOURCE_METADATA -> laterReads;
@@ -177,7 +182,7 @@ final class CustomerCommand implements Callable<Integer> {
             facts.putAll(Map.of(
                     "store", "minio", "store_delay", true, "prefix_reads", reads, "later_prefix_reads", laterReads));
             try {
-                CustomerJob.Result result = job.run(way);
+                CustomerJob.Result result = job.run(way, !noVerify);
                 return new Run(way, load, result.ok(), null, result, workload.traffic(), facts);
             } catch (TidemarkException e) {
                 console.say("FAULT: %s", e.getMessage());

@@ -26,11 +26,13 @@ import software.amazon.awssdk.services.s3.S3Client;
  * A MinIO process on a free loopback port, which stands in for S3 in tests and benchmarks.
  *
  * <p>All servers of one JVM share random credentials. Starting one sets them as that JVM's AWS system properties, which
- * the SDK prefers to the environment; child processes take them from {@link #environment}.
+ * the SDK prefers to the environment; child processes take them from {@link #environment}. Several machines agree on the
+ * secret by {@code TIDEMARK_MINIO_SECRET}.
  */
 public final class MinioServer implements AutoCloseable {
     private static final String ACCESS_KEY = "tidemark";
-    private static final String SECRET_KEY = UUID.randomUUID().toString();
+    private static final String SECRET_KEY = System.getenv()
+            .getOrDefault("TIDEMARK_MINIO_SECRET", UUID.randomUUID().toString());
     private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
     private static final int PORT_ATTEMPTS = 3;
 

@@ -1,10 +1,14 @@
 package io.tidemark.bench.lake;
 
+import io.tidemark.format.schema.ColumnDefinition;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Comparators;
@@ -22,6 +26,26 @@ final class FileMetrics {
     private static final int BOUND_BYTES = 16;
 
     private FileMetrics() {}
+
+    static Schema schemaOf(List<ColumnDefinition> columns) {
+        return new Schema(IntStream.range(0, columns.size())
+                .mapToObj(i -> Types.NestedField.optional(
+                        i + 1,
+                        columns.get(i).name(),
+                        Types.fromTypeName(columns.get(i).type())))
+                .toList());
+    }
+
+    static Metrics of(DataFile file) {
+        return new Metrics(
+                file.recordCount(),
+                file.columnSizes(),
+                file.valueCounts(),
+                file.nullValueCounts(),
+                null,
+                file.lowerBounds(),
+                file.upperBounds());
+    }
 
     static Metrics of(WrittenFile file, Schema schema) {
         Map<Integer, Long> sizes = new HashMap<>();

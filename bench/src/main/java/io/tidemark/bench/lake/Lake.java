@@ -4,10 +4,12 @@ import io.tidemark.bench.rig.ImitatedS3;
 import io.tidemark.bench.workload.TableShape;
 import io.tidemark.bench.workload.Traffic;
 import io.tidemark.bench.workload.Workload;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Upload;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,6 +17,11 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.parquet.schema.MessageType;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +32,8 @@ public final class Lake {
     private static final String DATA = "data/";
     private static final String FIRST = "part-";
     static final String METADATA = "source/";
+    /** On separate machines, the cluster keeps its own objects in the lake's buckets. */
+    private static final String CLUSTER_FOLDERS = "/tidemark";
 
     /** What an object is. */
     public enum Part {
@@ -36,7 +45,7 @@ public final class Lake {
 
         /** @param path the bucket and the key, each after a slash */
         public static Part of(String path) {
-            if (!path.startsWith("/" + ImitatedS3.LAKE)) {
+            if (!path.startsWith("/" + ImitatedS3.LAKE) || path.contains(CLUSTER_FOLDERS)) {
                 return CLUSTER_STORE;
             }
             if (path.contains("/" + METADATA)) {
@@ -53,37 +62,55 @@ public final class Lake {
     private final ObjectStore store;
     private final @Nullable ImitatedS3 s3;
     private final Workload quiet;
-    private final List<WrittenFile> firstFiles;
+    private final Schema schema;
     private final AtomicLong laterBytes = new AtomicLong();
+    private List<DataFile> firstFiles = List.of();
 
     /** Writes the first files, which share their payload columns. */
     public Lake(ImitatedS3 s3, Scheduler scheduler, TableShape shape) {
-        this(s3.lake(), s3, scheduler, shape);
+        this(s3.lake(), s3, shape);
+        firstFiles = writeFirstFiles(scheduler, IntStream.range(0, shape.files()));
     }
 
     /** Writes the first files, and all later ones, whole. */
     public Lake(ObjectStore store, Scheduler scheduler, TableShape shape) {
-        this(store, null, scheduler, shape);
+        this(store, (ImitatedS3) null, shape);
+        firstFiles = writeFirstFiles(scheduler, IntStream.range(0, shape.files()));
     }
 
-    private Lake(ObjectStore store, @Nullable ImitatedS3 s3, Scheduler scheduler, TableShape shape) {
+    /** Other machines have the first files, and this one gets the later ones. */
+    public Lake(ImitatedS3 s3, Shares shares, TableShape shape) {
+        this(s3.lake(), s3, shape);
+        firstFiles = shares.files(shape).stream()
+                .sorted(Comparator.comparingInt(Lake::numberOf))
+                .toList();
+        if (!firstFiles.stream()
+                .map(Lake::numberOf)
+                .toList()
+                .equals(IntStream.range(0, shape.files()).boxed().toList())) {
+            throw ErrorCode.INVALID.error("The shares do not have each of the " + shape.files()
+                    + " files once: name every one of them, and give each its own --share");
+        }
+    }
+
+    private Lake(ObjectStore store, @Nullable ImitatedS3 s3, TableShape shape) {
         this.store = store;
         this.s3 = s3;
         this.quiet = new Workload(shape, Traffic.NONE);
-        FileMaker maker = makerLike(StockParquet.SPARK, quiet, LongStream.range(0, shape.rowsPerFile()));
-        this.firstFiles = scheduler.map(
-                IntStream.range(0, shape.files()).boxed().toList(),
-                Runtime.getRuntime().availableProcessors(),
-                file -> {
-                    long first = (long) file * shape.rowsPerFile();
-                    return maker.write(
-                            newKey(first, FIRST + file),
-                            LongStream.range(first, Math.min(shape.rows(), first + shape.rowsPerFile())));
-                });
+        this.schema = FileMetrics.schemaOf(quiet.rows().columns());
     }
 
-    public String folderUri() {
-        return uriOf(DATA);
+    /** Writes the first files that have these numbers. */
+    public static List<DataFile> writeShare(ImitatedS3 s3, Scheduler scheduler, TableShape shape, IntStream numbers) {
+        return new Lake(s3.lake(), s3, shape).writeFirstFiles(scheduler, numbers);
+    }
+
+    /** Those that hold the first files, one on each machine. */
+    public List<String> folderUris() {
+        return firstFiles.stream()
+                .map(file -> file.location().substring(0, file.location().lastIndexOf(DATA) + DATA.length()))
+                .distinct()
+                .toList();
     }
 
     public int firstFileCount() {
@@ -91,7 +118,7 @@ public final class Lake {
     }
 
     public long firstBytes() {
-        return firstFiles.stream().mapToLong(WrittenFile::size).sum();
+        return firstFiles.stream().mapToLong(DataFile::fileSizeInBytes).sum();
     }
 
     /** All that was written since {@link #deleteLaterFiles}, also what is gone. */
@@ -115,8 +142,22 @@ public final class Lake {
         laterBytes.set(0);
     }
 
-    List<WrittenFile> firstFiles() {
+    List<DataFile> firstFiles() {
         return firstFiles;
+    }
+
+    Schema schema() {
+        return schema;
+    }
+
+    /** As a manifest would, but with no partition. */
+    DataFile describe(WrittenFile file) {
+        return DataFiles.builder(PartitionSpec.unpartitioned())
+                .withPath(uriOf(file.key()))
+                .withFormat(FileFormat.PARQUET)
+                .withFileSizeInBytes(file.size())
+                .withMetrics(FileMetrics.of(file, schema))
+                .build();
     }
 
     IntFunction<WrittenFile> batches(StockParquet writer, Workload workload) {
@@ -154,6 +195,23 @@ public final class Lake {
 
     String keyOf(String uri) {
         return uri.substring(uriOf(DATA).length() - DATA.length());
+    }
+
+    private List<DataFile> writeFirstFiles(Scheduler scheduler, IntStream numbers) {
+        TableShape shape = quiet.shape();
+        FileMaker maker = makerLike(StockParquet.SPARK, quiet, LongStream.range(0, shape.rowsPerFile()));
+        return scheduler.map(numbers.boxed().toList(), Runtime.getRuntime().availableProcessors(), file -> {
+            long first = (long) file * shape.rowsPerFile();
+            return describe(maker.write(
+                    newKey(first, FIRST + file),
+                    LongStream.range(first, Math.min(shape.rows(), first + shape.rowsPerFile()))));
+        });
+    }
+
+    private static int numberOf(DataFile first) {
+        String uri = first.location();
+        int start = uri.lastIndexOf("/" + FIRST) + 1 + FIRST.length();
+        return Integer.parseInt(uri, start, uri.indexOf('-', start), 10);
     }
 
     /** For files of as many consecutive rows as these. */

@@ -6,7 +6,6 @@ import io.tidemark.bench.traffic.Instants;
 import io.tidemark.bench.workload.Rows;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.client.Read;
-import io.tidemark.format.schema.ColumnDefinition;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,6 +32,7 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ExpireSnapshots.CleanupLevel;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.RowDelta;
@@ -40,13 +40,13 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
-import org.apache.iceberg.types.Types;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 
@@ -85,6 +85,7 @@ public final class SourceTable implements Destination, AutoCloseable {
     private final Deque<SmallFile> smallFiles = new ArrayDeque<>();
     private final Map<Long, Snapshot> snapshotsByInstant = new HashMap<>();
     private final Map<Long, Long> instantsBySnapshot = new HashMap<>();
+    private volatile TableMetadata committed;
     private int compactions;
     private boolean onOneThread;
 
@@ -105,7 +106,7 @@ public final class SourceTable implements Destination, AutoCloseable {
                         lake.uriOf(Lake.METADATA)));
         this.name = TableIdentifier.of(
                 "logistics", "shipments_" + UUID.randomUUID().toString().substring(0, 8));
-        Schema schema = schemaOf(workload.rows().columns());
+        Schema schema = lake.schema();
         // It begins with no partitions, because only deletes with none reach a key's rows of every day.
         this.table = catalog.buildTable(name, schema)
                 .withProperty(
@@ -113,11 +114,12 @@ public final class SourceTable implements Destination, AutoCloseable {
                 .create();
         table.updateSpec().addField(Expressions.day(Rows.EVENT_TIME)).commit();
         this.byDay = table.spec();
+        this.committed = current();
         AppendFiles append = table.newAppend();
         long serial = 0;
-        for (WrittenFile file : lake.firstFiles()) {
+        for (DataFile file : lake.firstFiles()) {
             append.appendFile(dataFile(file, serial));
-            serial += file.footer().getNum_rows();
+            serial += file.recordCount();
         }
         commit(append);
     }
@@ -126,9 +128,14 @@ public final class SourceTable implements Destination, AutoCloseable {
         return name.toString();
     }
 
+    /** It does not wait for a commit that is under way. */
+    public TableMetadata committed() {
+        return committed;
+    }
+
     @Override
     public LongSupplier upload(int batch) {
-        DataFile data = dataFile(batches.apply(batch), workload.firstSerial(batch));
+        DataFile data = dataFile(lake.describe(batches.apply(batch)), workload.firstSerial(batch));
         if (workload.shape().keyColumns().isEmpty()) {
             return () -> commit(table.newAppend().appendFile(data), new SmallFile(batch, data, Optional.empty()));
         }
@@ -162,7 +169,7 @@ public final class SourceTable implements Destination, AutoCloseable {
         if (live.length == 0) {
             return;
         }
-        DataFile compacted = dataFile(lake.writeCompacted(workload, Arrays.stream(live)), live[0]);
+        DataFile compacted = dataFile(lake.describe(lake.writeCompacted(workload, Arrays.stream(live))), live[0]);
         synchronized (this) {
             RewriteFiles rewrite = table.newRewrite()
                     .validateFromSnapshot(read.snapshotId())
@@ -180,6 +187,7 @@ public final class SourceTable implements Destination, AutoCloseable {
     /** Also deletes the files that only those snapshots had. */
     public synchronized void expireBefore(long millis) {
         table.expireSnapshots().expireOlderThan(millis).commit();
+        committed = current();
     }
 
     /** Deletes no file, so that writers hardly wait for it. */
@@ -188,6 +196,7 @@ public final class SourceTable implements Destination, AutoCloseable {
                 .expireOlderThan(millis)
                 .cleanupLevel(CleanupLevel.NONE)
                 .commit();
+        committed = current();
     }
 
     /** By default one commit in a hundred rewrites all manifests, and those that queue behind it would set the p99. */
@@ -259,7 +268,12 @@ public final class SourceTable implements Destination, AutoCloseable {
         Snapshot snapshot = table.currentSnapshot();
         snapshotsByInstant.put(snapshot.sequenceNumber(), snapshot);
         instantsBySnapshot.put(snapshot.snapshotId(), snapshot.sequenceNumber());
+        committed = current();
         return snapshot.sequenceNumber();
+    }
+
+    private TableMetadata current() {
+        return ((HasTableOperations) table).operations().current();
     }
 
     private synchronized long latestInstant() {
@@ -274,13 +288,13 @@ public final class SourceTable implements Destination, AutoCloseable {
         return Optional.ofNullable(instantsBySnapshot.get(snapshotId)).orElseThrow();
     }
 
-    private DataFile dataFile(WrittenFile file, long anySerial) {
+    private DataFile dataFile(DataFile file, long anySerial) {
         return DataFiles.builder(byDay)
-                .withPath(lake.uriOf(file.key()))
+                .withPath(file.location())
                 .withFormat(FileFormat.PARQUET)
                 .withPartitionValues(List.of(workload.rows().dayOf(anySerial).toString()))
-                .withFileSizeInBytes(file.size())
-                .withMetrics(FileMetrics.of(file, byDay.schema()))
+                .withFileSizeInBytes(file.fileSizeInBytes())
+                .withMetrics(FileMetrics.of(file))
                 .build();
     }
 
@@ -316,14 +330,5 @@ public final class SourceTable implements Destination, AutoCloseable {
                 .withFormat(FileFormat.PARQUET)
                 .withFileSizeInBytes(file.size())
                 .withRecordCount(file.footer().getNum_rows());
-    }
-
-    private static Schema schemaOf(List<ColumnDefinition> columns) {
-        return new Schema(IntStream.range(0, columns.size())
-                .mapToObj(i -> Types.NestedField.optional(
-                        i + 1,
-                        columns.get(i).name(),
-                        Types.fromTypeName(columns.get(i).type())))
-                .toList());
     }
 }

@@ -12,15 +12,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /** MinIO as clusters would meet S3, with a bucket for the lake and an Iceberg catalog. One cluster after another uses it. */
 public final class ImitatedS3 implements AutoCloseable {
     public static final String LAKE = "shipments";
     public static final String CATALOG = "lake";
+    public static final int READS_PER_PREFIX = 5_500;
+
+    private static final int USUAL_CATALOG_MILLIS = 30;
 
     private final Path dir;
     private final boolean keep;
@@ -28,10 +34,15 @@ public final class ImitatedS3 implements AutoCloseable {
     private final ObjectStore lake;
     private final PiecedObjects pieced;
     private final S3Gateway gateway;
+    private final @Nullable RestCatalog restCatalog;
 
     public ImitatedS3(RigOptions options, Scheduler scheduler) {
-        if (!options.urls.isEmpty() || !options.data.isEmpty() || options.storeDelay || options.logMinio) {
-            throw ErrorCode.INVALID.error("Cannot use --url, --data, --store-delay or --log-minio:"
+        boolean forOthers = options.servesOtherMachines();
+        if ((!options.urls.isEmpty() && !forOthers)
+                || !options.data.isEmpty()
+                || options.storeDelay
+                || options.logMinio) {
+            throw ErrorCode.INVALID.error("Cannot use --data, --store-delay, --log-minio, or --url without --listen:"
                     + " this benchmark starts its own clusters, on one MinIO that has S3's delay");
         }
         this.dir = options.dir
@@ -40,10 +51,37 @@ public final class ImitatedS3 implements AutoCloseable {
         this.keep = options.keep;
         this.minio = MinioServer.start(dir, options.minioLauncher());
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopMinio));
-        this.lake = Stores.openPlain(minio.createBucket(LAKE));
-        this.pieced = new PiecedObjects(LAKE, lake);
+        // A bucket's name picks its endpoint, so each machine's have names of their own.
+        String ofMachine =
+                forOthers ? "-" + options.gatewayAddress().getAuthority().replaceAll("[.:]", "-") : "";
+        this.lake = Stores.openPlain(minio.createBucket(LAKE + ofMachine));
+        this.pieced = new PiecedObjects(
+                LAKE + ofMachine,
+                lake,
+                forOthers ? Stores.openPlain(dir.resolve("pieces").toUri()) : lake);
+        URI address = options.gatewayAddress();
         this.gateway = new S3Gateway(
-                minio.endpoint(), pieced, new S3Gateway.Manner(options.awsPath, options.putAndListMillis), scheduler);
+                address,
+                minio.endpoint(),
+                pieced,
+                new S3Gateway.Manner(options.awsPath, options.putAndListMillis),
+                scheduler);
+        this.restCatalog = options.catalogMillis == null && options.urls.isEmpty()
+                ? null
+                : new RestCatalog(
+                        address.getHost(),
+                        forOthers ? address.getPort() + 1 : 0,
+                        Duration.ofMillis(Objects.requireNonNullElse(options.catalogMillis, USUAL_CATALOG_MILLIS)),
+                        scheduler);
+    }
+
+    public URI endpoint() {
+        return gateway.endpoint();
+    }
+
+    /** Empty if followers read the catalog's own file. */
+    public Optional<RestCatalog> restCatalog() {
+        return Optional.ofNullable(restCatalog);
     }
 
     /** With no delay, and not counted. An object that is in pieces shows only its own here. */
@@ -91,7 +129,8 @@ public final class ImitatedS3 implements AutoCloseable {
         // A node probes its store with a burst that does not shrink with the size of the run.
         gateway.limitPrefixes(_ -> Integer.MAX_VALUE);
         minio.createBucket(bucket);
-        new SourceCatalog(dir).addTo(cluster);
+        SourceCatalog catalog = new SourceCatalog(dir);
+        restCatalog().ifPresentOrElse(rest -> catalog.addTo(cluster, rest), () -> catalog.addTo(cluster));
         cluster.store(addressOf(bucket).toString())
                 .environment(minio.environment())
                 .environment(Map.of("AWS_ENDPOINT_URL", gateway.endpoint().toString()));
@@ -104,6 +143,7 @@ public final class ImitatedS3 implements AutoCloseable {
 
     @Override
     public void close() {
+        restCatalog().ifPresent(RestCatalog::close);
         gateway.close();
         lake.close();
         stopMinio();

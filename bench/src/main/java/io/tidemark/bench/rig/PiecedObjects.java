@@ -5,11 +5,13 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.eclipse.jetty.http.ByteRange;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -21,7 +23,7 @@ final class PiecedObjects {
     private static final int READ_BYTES = 8 << 20;
     private static final Pattern LISTED = Pattern.compile("(<Key>([^<]*)</Key>.*?<Size>)[0-9]+");
 
-    private record Pieced(String etag, List<Slice> pieces) {
+    private record Pieced(String key, String etag, List<Slice> pieces) {
         long size() {
             return pieces.stream().mapToLong(Slice::length).sum();
         }
@@ -29,20 +31,27 @@ final class PiecedObjects {
 
     private final String root;
     private final ObjectStore store;
+    private final ObjectStore ownBytes;
     private final Map<String, Pieced> objects = new ConcurrentHashMap<>();
 
-    PiecedObjects(String bucket, ObjectStore store) {
+    /** @param ownBytes holds the pieces that are not shared. It may be the store itself, or one that costs less CPU. */
+    PiecedObjects(String bucket, ObjectStore store, ObjectStore ownBytes) {
+        this.ownBytes = ownBytes;
         this.root = "/" + bucket + "/";
         this.store = store;
     }
 
     void put(String key, byte[] own, List<Slice> pieces) {
-        store.put(key, own);
-        objects.put(root + key, new Pieced(store.stat(key).orElseThrow().etag(), List.copyOf(pieces)));
+        ownBytes.put(key, own);
+        if (!ownBytes.equals(store)) {
+            // For listings.
+            store.put(key, key.getBytes(StandardCharsets.UTF_8));
+        }
+        objects.put(root + key, new Pieced(key, store.stat(key).orElseThrow().etag(), List.copyOf(pieces)));
     }
 
     void delete(List<String> keys) {
-        store.delete(keys);
+        Stream.of(store, ownBytes).distinct().forEach(holder -> holder.delete(keys));
         keys.forEach(key -> objects.remove(root + key));
     }
 
@@ -87,9 +96,10 @@ final class PiecedObjects {
     private void copy(Pieced object, ByteRange range, OutputStream body) throws IOException {
         long start = 0;
         for (Slice piece : object.pieces()) {
+            ObjectStore holder = piece.location().equals(object.key()) ? ownBytes : store;
             long end = Math.min(piece.length(), range.last() + 1 - start);
             for (long at = Math.max(0, range.first() - start); at < end; at += READ_BYTES) {
-                body.write(store.read(piece.slice(at, Math.min(READ_BYTES, end - at))));
+                body.write(holder.read(piece.slice(at, Math.min(READ_BYTES, end - at))));
             }
             start += piece.length();
         }

@@ -11,6 +11,7 @@ import io.tidemark.store.StoreConfig;
 import io.tidemark.store.Stores;
 import io.tidemark.store.wrapper.DelayedStore;
 import java.net.URI;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster, started here or given by its URLs, with a client of it and the places of the benchmark's own files. */
 public final class Rig implements AutoCloseable {
+    private static final Duration START_OF_NODES = Duration.ofMinutes(10);
+
     private final RigOptions options;
     private final Console console;
     private final SystemScheduler scheduler = new SystemScheduler();
@@ -44,7 +47,7 @@ public final class Rig implements AutoCloseable {
     public Rig(RigOptions options, Console console, @Nullable ImitatedS3 s3) {
         this.options = options;
         this.console = console;
-        if (!options.urls.isEmpty() && options.data.isEmpty()) {
+        if (!options.urls.isEmpty() && options.data.isEmpty() && s3 == null) {
             throw ErrorCode.INVALID.error(
                     "Cannot use --url without --data: name a place that the cluster imports from");
         }
@@ -57,6 +60,9 @@ public final class Rig implements AutoCloseable {
         this.workers = local == null ? options.workerUrls : urls(local.cluster().workers());
         if (local != null) {
             console.say("Started %d servers and %d workers in %s", servers.size(), workers.size(), local.dir());
+        }
+        if (options.servesOtherMachines()) {
+            awaitNodes();
         }
         this.store = Stores.open(stats.storeOf(servers.getFirst()));
         this.files = (local == null ? options.data.stream().map(StoreConfig::address) : local.data().stream())
@@ -197,6 +203,19 @@ public final class Rig implements AutoCloseable {
             local.close();
         }
         scheduler.close();
+    }
+
+    /** They cannot start before this process serves their store. */
+    private void awaitNodes() {
+        long start = System.nanoTime();
+        for (URI node : Stream.concat(servers.stream(), workers.stream()).toList()) {
+            while (stats.of(node).isEmpty()) {
+                if (scheduler.since(start).compareTo(START_OF_NODES) > 0) {
+                    throw ErrorCode.UNAVAILABLE.error("The node at " + node + " has not started");
+                }
+                scheduler.sleep(Duration.ofSeconds(1));
+            }
+        }
     }
 
     private int coresOf(URI node) {

@@ -57,6 +57,19 @@ public final class RigOptions {
             description = "The gateway's median delay of puts and listings. Default: ${DEFAULT-VALUE}, as for reads.")
     int putAndListMillis = 30;
 
+    @Option(
+            names = "--catalog-millis",
+            description = "Give followers a REST catalog with this delay. Default: one in a file, or 30 with --listen.")
+    @Nullable
+    Integer catalogMillis;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "Serve this machine's store to other machines there, and its other routes on the next port.")
+    @Nullable
+    String listen;
+
     @Option(names = "--cpus", description = "The CPUs of servers and workers, such as 0-7.")
     @Nullable
     String cpus;
@@ -113,6 +126,15 @@ public final class RigOptions {
     public RigOptions withCatalog() {
         hasCatalog = true;
         return this;
+    }
+
+    public boolean servesOtherMachines() {
+        return listen != null;
+    }
+
+    /** Port 0 stands for a free one. */
+    URI gatewayAddress() {
+        return URI.create("http://" + (listen == null ? "127.0.0.1:0" : listen));
     }
 
     List<String> minioLauncher() {

@@ -86,7 +86,7 @@ final class S3Gateway implements AutoCloseable {
     private final Map<String, Requests> requestsByPath = new ConcurrentHashMap<>();
     private volatile ToIntFunction<String> readsPerSecond = _ -> Integer.MAX_VALUE;
 
-    S3Gateway(URI minio, PiecedObjects pieced, Manner manner, Scheduler scheduler) {
+    S3Gateway(URI address, URI minio, PiecedObjects pieced, Manner manner, Scheduler scheduler) {
         this.manner = manner;
         this.minio = HttpHost.create(minio);
         this.pieced = pieced;
@@ -96,7 +96,8 @@ final class S3Gateway implements AutoCloseable {
         http.setUriCompliance(UriCompliance.UNSAFE);
         http.setHeaderCacheCaseSensitive(true);
         connector = new ServerConnector(jetty, new HttpConnectionFactory(http));
-        connector.setHost("127.0.0.1");
+        connector.setHost(address.getHost());
+        connector.setPort(address.getPort());
         connector.setAcceptQueueSize(MOST_REQUESTS);
         jetty.addConnector(connector);
         jetty.setHandler(new Handler.Abstract() {
@@ -120,7 +121,7 @@ final class S3Gateway implements AutoCloseable {
     }
 
     URI endpoint() {
-        return URI.create("http://127.0.0.1:" + connector.getLocalPort());
+        return URI.create("http://" + connector.getHost() + ":" + connector.getLocalPort());
     }
 
     void limitPrefixes(ToIntFunction<String> readsPerSecond) {

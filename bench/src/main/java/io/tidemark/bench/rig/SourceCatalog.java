@@ -13,12 +13,19 @@ public record SourceCatalog(Path dir) {
     }
 
     void addTo(ClusterOptions.Builder cluster) {
+        addTo(cluster, "type=jdbc\nuri=" + uri() + "\nwarehouse=s3://" + ImitatedS3.LAKE + "\n");
+    }
+
+    /** The cluster gets it through that server. */
+    void addTo(ClusterOptions.Builder cluster, RestCatalog rest) {
+        addTo(cluster, "type=rest\nuri=" + rest.uri() + "\n");
+    }
+
+    private void addTo(ClusterOptions.Builder cluster, String properties) {
         try {
             cluster.catalog(
                     ImitatedS3.CATALOG,
-                    Files.writeString(
-                            Files.createDirectories(dir).resolve("catalog.properties"),
-                            "type=jdbc\nuri=" + uri() + "\nwarehouse=s3://" + ImitatedS3.LAKE + "\n"));
+                    Files.writeString(Files.createDirectories(dir).resolve("catalog.properties"), properties));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -3,6 +3,7 @@ package io.tidemark.bench.scenario;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.bench.lake.Lake;
+import io.tidemark.bench.lake.Shares;
 import io.tidemark.bench.lake.SourceTable;
 import io.tidemark.bench.measure.Latency;
 import io.tidemark.bench.measure.Window;
@@ -22,6 +23,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,6 +43,7 @@ public final class CustomerJob implements AutoCloseable {
     /** A read waits no longer than this for a follower. */
     private static final Duration LONGEST_CATCH_UP = Duration.ofSeconds(10);
 
+    private static final int PARALLEL_LISTINGS = 8;
     private static final int COLD_LOOKUPS = 10;
     private static final int KEYS_PER_SECOND = 10;
     private static final int POSTCODES_PER_SECOND = 1;
@@ -143,7 +146,7 @@ public final class CustomerJob implements AutoCloseable {
                             commits.whenReadyMs().write().p99()),
                     describe(lookups.getFirst()),
                     describe(lookups.getLast()),
-                    "checked  " + checked.answers() + " answers and both indexes: "
+                    "checked  " + checked.answers() + " answers" + (verified.isEmpty() ? ": " : " and both indexes: ")
                             + (checked.faults() - checked.failedLookups()) + " faults",
                     "missed   " + (missed().isEmpty() ? "nothing" : String.join("; ", missed())));
         }
@@ -178,6 +181,7 @@ public final class CustomerJob implements AutoCloseable {
     private final Rig rig;
     private final Scheduler scheduler;
     private final ImitatedS3 s3;
+    private final Shares shares;
     private final Lake lake;
     private final Workload workload;
     private final Times times;
@@ -186,7 +190,8 @@ public final class CustomerJob implements AutoCloseable {
     private final Deque<Runnable> writers = new ArrayDeque<>();
     private @Nullable SourceTable source;
 
-    public CustomerJob(Rig rig, ImitatedS3 s3, Lake lake, Workload workload, Times times) {
+    public CustomerJob(Rig rig, ImitatedS3 s3, Shares shares, Lake lake, Workload workload, Times times) {
+        this.shares = shares;
         this.rig = rig;
         this.scheduler = rig.scheduler();
         this.s3 = s3;
@@ -196,21 +201,22 @@ public final class CustomerJob implements AutoCloseable {
         this.settings = new Trial.Settings(times.retention(), Duration.ZERO, ROWS_OF_A_POSTCODE);
     }
 
-    public Result run(Way way) {
+    /** @param verify whether the service compares both indexes with a scan, which takes longer than the job */
+    public Result run(Way way, boolean verify) {
         Supplier<Trial.Opening> takeIn = way == Way.FOLLOW ? prepareToFollow() : prepareToImport();
+        rig.console().say("The job begins at %s", Instant.now());
         long start = System.nanoTime();
-        CustomerMeter meter = new CustomerMeter(rig, s3, lake);
+        CustomerMeter meter = new CustomerMeter(rig, s3, shares, lake);
         Trial trial = new Trial(rig, workload, settings, takeIn.get());
         Step takenIn = meter.read();
-        CustomerMeter buildMeter = new CustomerMeter(rig, s3, lake);
-        IndexBuild.Result built = (rig.plansIndexesTogether()
-                        ? new IndexBuild(trial, BOTH)
-                        : new IndexBuild(trial, BOTH, 0))
-                .awaitReady();
+        CustomerMeter buildMeter = new CustomerMeter(rig, s3, shares, lake);
+        IndexBuild.Result built =
+                (takeInPlansIndexes(way) ? new IndexBuild(trial, BOTH) : new IndexBuild(trial, BOTH, 0)).awaitReady();
         Step builds = buildMeter.read();
         Step job = meter.read();
         Window duringJob = Window.since(start);
         boolean outlasted = !stopping.isDone();
+        rig.console().say("%s", Result.describe("both", job));
 
         double lag = trial.get("").at("/follows/lag_seconds").asDouble();
         CompletableFuture<Boolean> enough = new CompletableFuture<>();
@@ -223,7 +229,7 @@ public final class CustomerJob implements AutoCloseable {
         double catchUp = awaitFresh(trial);
         List<Asked> lookups = scheduler.await(asking);
         trial.drain(BOTH);
-        List<JsonNode> verified = scheduler.map(BOTH, BOTH.size(), trial::verify);
+        List<JsonNode> verified = verify ? scheduler.map(BOTH, BOTH.size(), trial::verify) : List.of();
         Judge.Verdict verdict = trial.verdict(verified.stream()
                 .map(result -> result.required("rows").asLong())
                 .toList());
@@ -258,18 +264,31 @@ public final class CustomerJob implements AutoCloseable {
     private Supplier<Trial.Opening> prepareToImport() {
         IntFunction<String> writeBatch = lake.sparkBatches(workload);
         return () -> {
-            Trial.Opening opening = rig.plansIndexesTogether()
-                    ? Trial.importedWhole(rig, workload, settings, lake.folderUri(), indexesOfTheTakeIn(), writeBatch)
-                    : Trial.imported(rig, workload, settings, () -> rig.client().filesAt(lake.folderUri()), writeBatch);
+            Trial.Opening opening = takeInPlansIndexes(Way.IMPORT)
+                    ? Trial.importedWhole(rig, workload, settings, lake.folderUris().getFirst(), indexesOfTheTakeIn(), writeBatch)
+                    : Trial.imported(rig, workload, settings, this::listFirstFiles, writeBatch);
             startWriters(opening.ingest(), opening.judge());
             return opening;
         };
+    }
+
+    /** One request imports one folder, and a lake on several machines has one on each. */
+    private boolean takeInPlansIndexes(Way way) {
+        return rig.plansIndexesTogether() && (way == Way.FOLLOW || shares.stores().isEmpty());
+    }
+
+    private List<String> listFirstFiles() {
+        List<String> folders = lake.folderUris();
+        return scheduler.map(folders, PARALLEL_LISTINGS, rig.client()::filesAt).stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     private Supplier<Trial.Opening> prepareToFollow() {
         SourceTable followed = new SourceTable(lake, workload, ImitatedS3.CATALOG, s3.catalogUri());
         followed.commitOnOneThread();
         source = followed;
+        s3.restCatalog().ifPresent(catalog -> catalog.show(followed.name(), followed::committed));
         Judge judge = Trial.judgeFor(rig);
         Ledger ledger = new Ledger(SourceTable.FIRST_INSTANT);
         Ingest ingest = new Ingest(scheduler, followed, workload, ledger);

@@ -1,6 +1,7 @@
 package io.tidemark.bench.scenario;
 
 import io.tidemark.bench.lake.Lake;
+import io.tidemark.bench.lake.Shares;
 import io.tidemark.bench.measure.Usage;
 import io.tidemark.bench.measure.UsageMeter;
 import io.tidemark.bench.measure.Window;
@@ -32,6 +33,7 @@ final class CustomerMeter {
             Map<String, JobCosts.Cost> jobs) {}
 
     private final ImitatedS3 s3;
+    private final Shares shares;
     private final Lake lake;
     private final UsageMeter nodes;
     private final Map<Lake.Part, Requests> before;
@@ -39,11 +41,12 @@ final class CustomerMeter {
     private final Duration benchBefore = ownCpu();
     private final long startNanos;
 
-    CustomerMeter(Rig rig, ImitatedS3 s3, Lake lake) {
+    CustomerMeter(Rig rig, ImitatedS3 s3, Shares shares, Lake lake) {
         this.s3 = s3;
+        this.shares = shares;
         this.lake = lake;
         this.nodes = rig.meter();
-        this.before = s3.requests(Lake.Part::of);
+        this.before = requests();
         this.minioBefore = s3.minioCpu();
         this.startNanos = System.nanoTime();
     }
@@ -51,8 +54,7 @@ final class CustomerMeter {
     Step read() {
         double seconds = Window.since(startNanos).seconds();
         Map<Lake.Part, Requests> store = new EnumMap<>(Lake.Part.class);
-        s3.requests(Lake.Part::of)
-                .forEach((part, total) -> store.put(part, total.minus(before.getOrDefault(part, Requests.NONE))));
+        requests().forEach((part, total) -> store.put(part, total.minus(before.getOrDefault(part, Requests.NONE))));
         Requests first = store.getOrDefault(Lake.Part.FIRST_FILES, Requests.NONE);
         Requests all = first.plus(store.getOrDefault(Lake.Part.LATER_FILES, Requests.NONE));
         return new Step(
@@ -65,6 +67,13 @@ final class CustomerMeter {
                 ownCpu().minus(benchBefore).toMillis() / 1e3,
                 store,
                 nodes.byJob());
+    }
+
+    private Map<Lake.Part, Requests> requests() {
+        Map<Lake.Part, Requests> all = new EnumMap<>(Lake.Part.class);
+        all.putAll(s3.requests(Lake.Part::of));
+        shares.requests().forEach((part, more) -> all.merge(part, more, Requests::plus));
+        return all;
     }
 
     private static Duration ownCpu() {

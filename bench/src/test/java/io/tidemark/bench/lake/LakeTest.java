@@ -56,7 +56,7 @@ class LakeTest {
     @Test
     void aFileThatSharesItsPayloadIsByteForByteWhatTheWriterMakesOfItsRows() {
         Workload workload = new Workload(SHAPE, Traffic.NONE);
-        WrittenFile file = lake.firstFiles().get(7);
+        String key = lake.keyOf(lake.firstFiles().get(7).location());
         ByteArrayOutputStream whole = new ByteArrayOutputStream();
         StockParquet.SPARK.write(
                 whole,
@@ -64,9 +64,10 @@ class LakeTest {
                 LongStream.range(7 * ROWS, 8 * ROWS).mapToObj(workload::row),
                 StockParquet.ROW_GROUP_BYTES * ROWS / Lake.CUSTOMER_ROWS_PER_FILE);
 
-        assertThat(file.footer().getRow_groups()).hasSizeGreaterThan(2);
-        assertThat(file.key()).startsWith("data/2027-01-04/");
-        assertThat(asClustersSeeIt.get(file.key())).isEqualTo(whole.toByteArray());
+        assertThat(WrittenFile.of(key, whole.toByteArray()).footer().getRow_groups())
+                .hasSizeGreaterThan(2);
+        assertThat(key).startsWith("data/2027-01-04/");
+        assertThat(asClustersSeeIt.get(key)).isEqualTo(whole.toByteArray());
         // A request is counted once its bytes have been sent.
         await().untilAsserted(() -> assertThat(s3.requests(Lake.Part::of).get(Lake.Part.FIRST_FILES))
                 .isEqualTo(new Requests(1, 0, whole.size(), 0)));
@@ -78,13 +79,14 @@ class LakeTest {
     void aFolderThatIsAskedTooOftenAnswersSlowDown() {
         s3.limitPrefixes(_ -> 1);
 
-        scheduler.map(Collections.nCopies(12, lake.firstFiles().get(0).key()), 12, key -> {
-            try {
-                return asClustersSeeIt.stat(key).isPresent();
-            } catch (TidemarkException refusedEachTime) {
-                return false;
-            }
-        });
+        scheduler.map(
+                Collections.nCopies(12, lake.keyOf(lake.firstFiles().get(0).location())), 12, key -> {
+                    try {
+                        return asClustersSeeIt.stat(key).isPresent();
+                    } catch (TidemarkException refusedEachTime) {
+                        return false;
+                    }
+                });
 
         assertThat(s3.requests(Lake.Part::of).get(Lake.Part.FIRST_FILES).throttled())
                 .isPositive();
