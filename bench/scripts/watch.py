@@ -18,9 +18,7 @@ from typing import Any, TextIO
 
 TICKS = os.sysconf("SC_CLK_TCK")
 SECONDS_BETWEEN_DUMPS = 3
-TASK = re.compile(r"at io\.tidemark\.[\w.]*?(\w+)\.run\(.*\n(?:.*\n){0,8}?.*OneAtATime")
-# The scheduler's own frames only say that a thread waits, and not for what.
-WAITER = re.compile(r"at io\.tidemark\.(?!core\.(?:\w*Scheduler|JobCosts|Lifetime))[a-z.]+(\w+)[\w$]*\.([\w$]+)")
+FRAME = re.compile(r"at io\.tidemark\.([a-z0-9.]+)\.([A-Z]\w+)\S*?\.([\w$]+)\(")
 
 
 def machine() -> dict[str, float]:
@@ -65,10 +63,14 @@ def waits(output: TextIO) -> dict[str, int]:
     """Each task's own thread, by its kind and by where it stands."""
     counts: Counter[str] = Counter()
     for thread in output.read().split('\n\n"'):
-        task, waiter = TASK.search(thread), WAITER.search(thread)
-        if task and waiter:
+        # The scheduler's own frames only say that a thread waits, and not for what.
+        frames = [frame for frame in FRAME.findall(thread) if frame[0] != "core"]
+        if frames and "ServerLink.runAndReport" in thread:
             computing = "State: RUNNABLE" in thread and "sun.nio.ch." not in thread
-            counts[f"{task[1]} {'computing' if computing else f'{waiter[1]}.{waiter[2]}'}"] += 1
+            caller = next((frame for frame in frames if not frame[0].startswith("store")), frames[0])
+            place = f"{caller[1]}.{caller[2]}" + ("" if caller == frames[0] else f">{frames[0][1]}")
+            task = next((frame[1] for frame in reversed(frames) if frame[2] == "run" and "cluster" not in frame[0]), "?")
+            counts[f"{task} {'computing' if computing else place}"] += 1
     return counts
 
 
