@@ -69,7 +69,8 @@ def waits(output: TextIO) -> dict[str, int]:
             computing = "State: RUNNABLE" in thread and "sun.nio.ch." not in thread
             caller = next((frame for frame in frames if not frame[0].startswith("store")), frames[0])
             place = f"{caller[1]}.{caller[2]}" + ("" if caller == frames[0] else f">{frames[0][1]}")
-            task = next((frame[1] for frame in reversed(frames) if frame[2] == "run" and "cluster" not in frame[0]), "?")
+            runners = [name for package, name, method in frames if method == "run" and "cluster" not in package]
+            task = next((name for name in reversed(runners) if not name.endswith("Task")), "?")
             counts[f"{task} {'computing' if computing else place}"] += 1
     return counts
 
