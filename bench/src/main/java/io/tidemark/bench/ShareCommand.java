@@ -22,8 +22,9 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "share",
-        description = "Serves one machine's share of the customer's table as S3 would, in a bucket that the cluster uses too."
-                + " It runs until it is stopped.",
+        description =
+                "Serves one machine's share of the customer's table as S3 would, in a bucket that the cluster uses too."
+                        + " It runs until it is stopped.",
         footer = "%nExample: tidemark bench share --files 240000 --shares 96 --share 0 --listen s1:9000")
 final class ShareCommand implements Callable<Integer> {
     @Spec

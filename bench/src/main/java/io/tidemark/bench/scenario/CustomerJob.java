@@ -265,7 +265,8 @@ public final class CustomerJob implements AutoCloseable {
         IntFunction<String> writeBatch = lake.sparkBatches(workload);
         return () -> {
             Trial.Opening opening = takeInPlansIndexes(Way.IMPORT)
-                    ? Trial.importedWhole(rig, workload, settings, lake.folderUris().getFirst(), indexesOfTheTakeIn(), writeBatch)
+                    ? Trial.importedWhole(
+                            rig, workload, settings, lake.folderUris().getFirst(), indexesOfTheTakeIn(), writeBatch)
                     : Trial.imported(rig, workload, settings, this::listFirstFiles, writeBatch);
             startWriters(opening.ingest(), opening.judge());
             return opening;
@@ -274,7 +275,8 @@ public final class CustomerJob implements AutoCloseable {
 
     /** One request imports one folder, and a lake on several machines has one on each. */
     private boolean takeInPlansIndexes(Way way) {
-        return rig.plansIndexesTogether() && (way == Way.FOLLOW || shares.stores().isEmpty());
+        return rig.plansIndexesTogether()
+                && (way == Way.FOLLOW || shares.stores().isEmpty());
     }
 
     private List<String> listFirstFiles() {
