@@ -6,6 +6,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.ParallelListing;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileSet;
@@ -38,7 +39,7 @@ public final class FileRoom {
     public static final long BYTES_OF_TAKING_A_FILE = 2048;
 
     /** Requests of fewer files hardly show in a heap. It is also one page of a listing on S3. */
-    private static final int FEW_FILES = 1000;
+    private static final int FEW_FILES = ParallelListing.PAGE;
     /** Hadoop puts a checksum file beside each data file. */
     private static final int LISTED_FOR_A_FILE = 2;
 
@@ -165,7 +166,7 @@ public final class FileRoom {
                     scheduler.sleep(Duration.ofMillis(10));
                 }
                 try {
-                    return whole(store, folder, first);
+                    return whole(new ParallelListing(store, scheduler, folder), folder, first);
                 } finally {
                     inLongListing.set(false);
                 }
@@ -173,11 +174,11 @@ public final class FileRoom {
         };
     }
 
-    private List<ObjectInfo> whole(ObjectStore store, String folder, List<ObjectInfo> first) {
+    private List<ObjectInfo> whole(ParallelListing listing, String folder, List<ObjectInfo> first) {
         long weight = weightOf(first.stream().map(ObjectInfo::location).toList());
         int most =
                 Math.clamp(LISTED_FOR_A_FILE * mostFiles() * first.size() / weight, FEW_FILES, Integer.MAX_VALUE - 1);
-        List<ObjectInfo> listed = store.list(folder, most + 1);
+        List<ObjectInfo> listed = listing.after(first, most);
         if (listed.size() > most) {
             throw refuse("take " + folder + ", which has over " + most + " files");
         }

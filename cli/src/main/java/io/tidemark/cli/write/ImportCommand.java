@@ -71,12 +71,17 @@ public final class ImportCommand extends CommittingCommand {
     }
 
     private void importFiles(TidemarkClient client, Table table) throws IOException {
-        boolean create = !client.tableNames().contains(table.name());
-        List<String> uris = filesAt(
-                place -> create ? client.filesAt(place) : client.newFilesAt(place, table.name(), unverified::add));
-        if (!create) {
-            options.checkMatches(table.info());
+        if (!client.tableNames().contains(table.name())) {
+            takeIn(
+                    client,
+                    table,
+                    true,
+                    "Created " + table.name() + " and imported",
+                    id -> importWhole(client, table, id));
+            return;
         }
+        List<String> uris = filesAt(place -> client.newFilesAt(place, table.name(), unverified::add));
+        options.checkMatches(table.info());
         if (!unverified.isEmpty()) {
             warnOfUnverified(table.name());
         }
@@ -88,25 +93,25 @@ public final class ImportCommand extends CommittingCommand {
             reportImport(info, instant, false, "No new files: " + table.name() + " has taken them all before");
             return;
         }
-        CommitOutcome.Done done = new TakeInBar(client, terminal())
-                .during("/v1/imports/", table.name(), () -> takeIn(client, table, uris, create));
-        if (done.repeated()) {
-            reportRepeat(done.instant());
-            return;
-        }
-        String what = create
-                ? "Created " + table.name() + " and imported"
-                : "Imported " + Words.count(uris.size(), "new file") + " into " + table.name();
-        reportImport(table.info(), done.instant(), create, what + " at instant " + done.instant());
+        boolean ofIceberg = uris.stream().anyMatch(uri -> uri.contains(".metadata.json"));
+        takeIn(
+                client,
+                table,
+                false,
+                "Imported " + Words.count(uris.size(), "new file") + " into " + table.name(),
+                id -> ofIceberg ? importWhole(client, table, id) : table.importFiles(id, uris, upsert));
     }
 
-    private CommitOutcome.Done takeIn(TidemarkClient client, Table table, List<String> uris, boolean create) {
-        if (uris.stream().anyMatch(uri -> uri.contains(".metadata.json"))) {
-            return commit(requestId -> importWhole(client, table, "iceberg", requestId));
+    private void takeIn(
+            TidemarkClient client, Table table, boolean creates, String what, Function<String, CommitOutcome> request)
+            throws IOException {
+        CommitOutcome.Done done =
+                new TakeInBar(client, terminal()).during("/v1/imports/", table.name(), () -> commit(request));
+        if (done.repeated()) {
+            reportRepeat(done.instant());
+        } else {
+            reportImport(table.info(), done.instant(), creates, what + " at instant " + done.instant());
         }
-        return create
-                ? commit(requestId -> importWhole(client, table, "parquet", requestId))
-                : commit(requestId -> table.importFiles(requestId, uris, upsert));
     }
 
     private List<String> filesAt(Function<String, List<String>> listing) {
@@ -150,8 +155,8 @@ public final class ImportCommand extends CommittingCommand {
         }
     }
 
-    /** The server reads its schema, its deletes and the values in its paths, and makes the table in one step. */
-    private CommitOutcome importWhole(TidemarkClient client, Table table, String format, String requestId) {
+    /** The server lists it, reads its schema, its deletes and the values in its paths, and makes the table in one step. */
+    private CommitOutcome importWhole(TidemarkClient client, Table table, String requestId) {
 
         ObjectNode request = Json.object()
                 .put("table", table.name())
@@ -160,15 +165,11 @@ public final class ImportCommand extends CommittingCommand {
                         places.size() == 1
                                 ? uriOf(places.getFirst())
                                 : places.stream().map(this::uriOf).toList())
-                .put("format", format)
                 .putPOJO("properties", options.asProperties())
                 .put("request_id", requestId)
                 .put("upsert", upsert);
-        List<IndexDefinition> wanted = indexes.definitions();
         try {
-            // Servers of 0.5.0 have only the first route.
-            JsonNode reply = client.post(
-                    wanted.isEmpty() ? "/iceberg/imports" : "/v1/imports", IndexDefinition.listIn(request, wanted));
+            JsonNode reply = client.post("/v1/imports", IndexDefinition.listIn(request, indexes.definitions()));
             return new CommitOutcome.Done(
                     reply.path("instant").asLong(), reply.path("repeated").asBoolean());
         } catch (TidemarkException e) {

@@ -38,6 +38,11 @@ public record SharedInspection(Storage node, TaskBoard board, String tableId, Sc
     private static final int MOST_FILES_PER_TASK = 512;
 
     private static final int PARALLEL_SURVEYS = 1024;
+    private static final int MOST_STRETCHES = 16;
+
+    /** Each stretch has a step unfinished, whose footers a repeat would read again. */
+    private static final int LEAST_STEPS_PER_STRETCH = 8;
+
     private static final int MOST_PARALLEL_SURVEYS_PER_TASK = 32;
 
     /** A file, and how its fields are to map to the table's columns. */
@@ -76,7 +81,7 @@ public record SharedInspection(Storage node, TaskBoard board, String tableId, Sc
             }
         }
         TakeIn takeIn = (TakeIn) node.store();
-        List<Group> groups = new ArrayList<>();
+        List<Group> inOrder = new ArrayList<>();
         int slots = board.slots();
         for (List<String> step : steps) {
             List<List<String>> unread =
@@ -84,8 +89,11 @@ public record SharedInspection(Storage node, TaskBoard board, String tableId, Sc
                             .filter(some -> !some.stream().allMatch(takeIn::hasSurveyed))
                             .toList();
             AtomicInteger left = new AtomicInteger(unread.size());
-            unread.forEach(some -> groups.add(new Group(some, step, left)));
+            unread.forEach(some -> inOrder.add(new Group(some, step, left)));
         }
+        // S3 limits the requests to each prefix, and neighbours share theirs.
+        List<Group> groups =
+                Groups.interleaved(inOrder, Math.clamp(steps.size() / LEAST_STEPS_PER_STRETCH, 1, MOST_STRETCHES));
         int parallelism = Math.clamp(
                 PARALLEL_SURVEYS / Math.max(1, Math.min(slots, groups.size())), 1, MOST_PARALLEL_SURVEYS_PER_TASK);
         // Beside commits the server leaves nearly all to the workers.

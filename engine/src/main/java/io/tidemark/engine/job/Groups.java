@@ -2,11 +2,13 @@ package io.tidemark.engine.job;
 
 import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Cuts lists into consecutive groups, and orders those. */
@@ -72,6 +74,16 @@ public final class Groups {
             all.add((int) ((long) i * items.size() / marked.size()), marked.get(i));
         }
         return all;
+    }
+
+    /** Cuts the items into so many consecutive stretches, and takes from those by turns. */
+    public static <T> List<T> interleaved(List<T> items, int stretches) {
+        int length = Math.max(1, Math.ceilDiv(items.size(), stretches));
+        return IntStream.range(0, items.size())
+                .boxed()
+                .sorted(Comparator.comparingInt(place -> place % length))
+                .map(items::get)
+                .toList();
     }
 
     public static <T> List<List<T>> ofSize(List<T> items, int size) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Asks for a new table made of existing files.
  *
  * @param sources an Iceberg table's metadata file or folder, or else any Parquet files and folders of them
+ * @param iceberg null to go by whether the sources have a metadata file
  * @param properties as when a client creates a table
  * @param requestId of the table's first commit
  * @param upsert keeps only the last row of each key
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record ImportRequest(
         String table,
         List<String> sources,
-        boolean iceberg,
+        @Nullable Boolean iceberg,
         Map<String, String> properties,
         @Nullable String requestId,
         boolean upsert) {
@@ -28,7 +29,7 @@ public record ImportRequest(
         if (sources.isEmpty()) {
             throw ErrorCode.INVALID.error("Invalid 'source': it names no place");
         }
-        if (iceberg && sources.size() > 1) {
+        if (Boolean.TRUE.equals(iceberg) && sources.size() > 1) {
             throw ErrorCode.INVALID.error(
                     "Cannot import an Iceberg table with other places. Give it alone, for a new table.");
         }
@@ -38,7 +39,24 @@ public record ImportRequest(
         return sources.getFirst();
     }
 
-    /** From {@code {"table", "source", "format": "iceberg"|"parquet", "properties"?, "request_id"?, "upsert"?}}. */
+    boolean ofIceberg() {
+        return Boolean.TRUE.equals(iceberg);
+    }
+
+    /** With its format known. */
+    ImportRequest having(List<String> files) {
+        return iceberg != null
+                ? this
+                : new ImportRequest(
+                        table,
+                        sources,
+                        files.stream().anyMatch(file -> file.contains(".metadata.json")),
+                        properties,
+                        requestId,
+                        upsert);
+    }
+
+    /** From {@code {"table", "source", "format"?: "iceberg"|"parquet", "properties"?, "request_id"?, "upsert"?}}. */
     public static ImportRequest of(JsonNode json) {
         return Json.read(
                 "import",
@@ -47,7 +65,7 @@ public record ImportRequest(
                         json.path("source").isArray()
                                 ? JsonUtil.getStringList("source", json)
                                 : List.of(JsonUtil.getString("source", json)),
-                        isIceberg(JsonUtil.getString("format", json)),
+                        json.hasNonNull("format") ? isIceberg(JsonUtil.getString("format", json)) : null,
                         json.hasNonNull("properties") ? JsonUtil.getStringMap("properties", json) : Map.of(),
                         JsonUtil.getStringOrNull("request_id", json),
                         json.hasNonNull("upsert") && JsonUtil.getBool("upsert", json)));

@@ -109,35 +109,32 @@ public final class Importer {
         return new Importer(context.during(TakeIn.of(context.store())), server, policy);
     }
 
-    private TableState create(ImportRequest request, List<IndexPlanned> indexes, Caller caller, FooterSteps footers) {
-        Names.check("table", request.table());
-        FreeName vacancy = server.vacancy(request.table(), caller);
+    private TableState create(ImportRequest asked, List<IndexPlanned> indexes, Caller caller, FooterSteps footers) {
+        Names.check("table", asked.table());
+        FreeName vacancy = server.vacancy(asked.table(), caller);
         String id = vacancy.newId(context.scheduler());
         FileRoom room = server.fileRoom();
-        if (request.iceberg()) {
+        Map<String, List<String>> listed = asked.ofIceberg()
+                ? Map.of()
+                : filesOfEach(asked.sources().stream().distinct().toList());
+        List<String> files = listed.values().stream().flatMap(List::stream).toList();
+        ImportRequest request = asked.having(files);
+        if (request.ofIceberg()) {
             if (request.upsert()) {
                 throw ErrorCode.INVALID.error("Cannot import an Iceberg table with upsert: its rows have no order");
             }
             ForeignTable foreign = read(request, () -> new IcebergSource(context, policy).read(request.source(), room));
-            List<String> files =
+            List<String> live =
                     foreign.files().stream().map(ForeignTable.File::location).toList();
-            room.require(files);
-            return room.during(FileRoom.weightOf(files), () -> {
-                if (!files.isEmpty()) {
+            room.require(live);
+            return room.during(FileRoom.weightOf(live), () -> {
+                if (!live.isEmpty()) {
                     footers.read(
-                            context,
-                            server.board(),
-                            id,
-                            files,
-                            NewPartitions.parallelFooters(context, files.getFirst()));
+                            context, server.board(), id, live, NewPartitions.parallelFooters(context, live.getFirst()));
                 }
                 return create(request, indexes, vacancy, id, foreign);
             });
         }
-        Map<String, List<String>> listed = new LinkedHashMap<>();
-        request.sources()
-                .forEach(place -> listed.put(place, new NewPartitions(context, server, policy).filesAt(place)));
-        List<String> files = listed.values().stream().flatMap(List::stream).toList();
         room.require(files);
         return room.during(
                 FileRoom.weightOf(files),
@@ -152,6 +149,16 @@ public final class Importer {
                                         .read(footers, server.board(), id, listed))));
     }
 
+    private Map<String, List<String>> filesOfEach(List<String> places) {
+        List<List<String>> files =
+                context.scheduler().map(places, PARALLEL_READS, new NewPartitions(context, server, policy)::filesAt);
+        Map<String, List<String>> listed = new LinkedHashMap<>();
+        for (int i = 0; i < places.size(); i++) {
+            listed.put(places.get(i), files.get(i));
+        }
+        return listed;
+    }
+
     private TableState create(
             ImportRequest request, List<IndexPlanned> indexes, FreeName vacancy, String id, ForeignTable foreign) {
         TableHeader plain =
@@ -160,7 +167,7 @@ public final class Importer {
         TableHeader header = plain.withProperties(plain.properties()
                 .plusAll(foreign.properties())
                 .plusAll(pathColumns.isEmpty() ? Map.of() : Map.of(PathColumns.PROPERTY, pathColumns)));
-        if (request.iceberg() && !pathColumns.isEmpty()) {
+        if (request.ofIceberg() && !pathColumns.isEmpty()) {
             header = header.withProperties(header.properties()
                     .plusAll(InputProperties.declaring(header, header.schema().columns())));
         }
@@ -194,7 +201,7 @@ public final class Importer {
         Optional<FirstImportKeys.Duplicate> duplicate =
                 keys.firstDuplicate((file, row) -> files.get(file).deleted().contains(row));
         if (duplicate.isPresent() && request.properties().containsKey(ServedProperties.KEY)) {
-            throw request.iceberg()
+            throw request.ofIceberg()
                     ? duplicate
                             .get()
                             .refuse("Remove the duplicates from that table, or choose a key that tells the rows apart.")

@@ -86,13 +86,13 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [table, source, format]
+              required: [table, source]
               properties:
                 table: {type: string}
                 source:
                   description: The URIs of files and folders, or that of an Iceberg metadata file
                   oneOf: [{type: string}, {$ref: "#/components/schemas/Texts"}]
-                format: {type: string, enum: [parquet, iceberg]}
+                format: {type: string, enum: [parquet, iceberg], description: By default iceberg if the source has a metadata file}
                 properties: {type: object, additionalProperties: {type: string}, description: As when an Iceberg client creates a table}
                 request_id: {type: string}
                 upsert: {type: boolean, description: Keep only the last row of each key}

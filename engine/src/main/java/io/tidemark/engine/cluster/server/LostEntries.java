@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,14 +45,7 @@ final class LostEntries {
      * before the next claims it, so this reads the list, the catalog and the log in that order.
      */
     void requireNoneNamed(String name) {
-        if (!Names.valid(name)) {
-            return;
-        }
-        List<LiveNames.Entry> named = Stream.concat(liveNames().stream(), names.witnessed(name).stream())
-                .filter(live -> live.name().equals(name))
-                .distinct()
-                .toList();
-        for (LiveNames.Entry live : named) {
+        for (LiveNames.Entry live : named(name)) {
             Optional<Catalog.Entry> latest = host.liveNames().catalog().latest(name);
             TableState table = stateOf(live);
             if (table.header().dropped()) {
@@ -65,6 +59,21 @@ final class LostEntries {
                                 + live.location() + " and " + live.witness());
             }
         }
+    }
+
+    boolean lists(String name) {
+        return !named(name).isEmpty();
+    }
+
+    private List<LiveNames.Entry> named(String name) {
+        if (!Names.valid(name)) {
+            return List.of();
+        }
+        CompletableFuture<List<LiveNames.Entry>> witnessed = node.scheduler().fork(() -> names.witnessed(name));
+        return Stream.concat(liveNames().stream(), node.scheduler().await(witnessed).stream())
+                .filter(live -> live.name().equals(name))
+                .distinct()
+                .toList();
     }
 
     /** A drop takes away the live name, which is the only sign that the entry is lost. */

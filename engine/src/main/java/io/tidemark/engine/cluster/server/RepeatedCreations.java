@@ -10,10 +10,10 @@ import java.util.function.Supplier;
 /** Lets all copies of a request make one table between them, even if that one has been dropped since. */
 record RepeatedCreations(Host host, HostedTables tables) {
     FreeName bind(String name, FreeName vacancy, Caller caller) {
-        if (madeBy(name, caller).isPresent()) {
-            throw ErrorCode.EXISTS.error("This request has already made table '" + name + "'");
-        }
         if (vacancy.generation() > 0) {
+            if (madeBy(name, caller).isPresent()) {
+                throw ErrorCode.EXISTS.error("This request has already made table '" + name + "'");
+            }
             caller.confirmCreation(name, vacancy.generation());
         }
         return new FreeName(

@@ -1,6 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cleanup.StagedTables;
 import io.tidemark.engine.columns.InputProperties;
@@ -16,14 +17,24 @@ import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 
 /** Makes tables. One gets its name only after its first commands have run, so nobody sees it half made. */
 record TableMaker(Host host, HostedTables tables) {
     FreeName vacancy(String name, Caller caller) {
+        Scheduler scheduler = host.node().scheduler();
+        CompletableFuture<OptionalLong> ifUnlisted =
+                scheduler.fork(() -> tables.lostEntries().lists(name)
+                        ? OptionalLong.empty()
+                        : OptionalLong.of(host.liveNames().instantAfterDrops(name)));
         FreeName vacancy = nextPlace(name);
-        tables.lostEntries().requireNoneNamed(name);
-        // The catalog may have lost the entry of a dropped table.
-        long firstInstant = Math.max(vacancy.firstInstant(), host.liveNames().instantAfterDrops(name));
+        // The catalog may have lost the entry of a table, or of a dropped one.
+        long afterDrops = scheduler.await(ifUnlisted).orElseGet(() -> {
+            tables.lostEntries().requireNoneNamed(name);
+            return host.liveNames().instantAfterDrops(name);
+        });
+        long firstInstant = Math.max(vacancy.firstInstant(), afterDrops);
         caller.checkWaiting();
         // A history that the store has lost may have had a table of this name too.
         return new FreeName(
