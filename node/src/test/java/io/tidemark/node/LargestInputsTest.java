@@ -109,6 +109,8 @@ class LargestInputsTest {
             POST T/repair {'give_up': [«'LAKE#',»'LAKE']}
             POST /v1/tables {'name': 'NEW', 'columns': [«{'name':'c#','type':'int'},»{'name':'c','type':'int'}]}
             POST /v1/follows {'table': 'NEW', 'delta': 'LAKE«a/»'}
+            POST /v1/imports {'table': 'NEW', 'source': [«'LAKE#',»'LAKE']}
+            POST /v1/imports {'table': 'NEW', 'source': 'LAKE', 'indexes': [«{'name':'i#','columns':['a']},»{}]}
             POST /v1/plans {'source': {'format':'delta','id':'a','location':'LAKE'}, 'snapshot_id': 1, 'filter': {'field':1,'type':'long','in':[«#,»0]}}
             POST /v1/plans/indexes {'source': {'format':'delta','id':'a','location':'LAKE«a/»'}}
             POST /internal/v1/call
