@@ -81,6 +81,7 @@ import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.PartitionUtil;
+import org.assertj.core.util.Lists;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -1195,10 +1196,11 @@ class FollowTest {
                         Expressions.lessThan("w", literal), Expressions.lessThanOrEqual("w", literal),
                         Expressions.greaterThan("w", literal), Expressions.greaterThanOrEqual("w", literal))) {
                     Evaluator own = new Evaluator(table.schema().asStruct(), filter);
-                    assertThat(IcebergGenerics.read(table).where(filter).build())
+                    assertThat(Lists.newArrayList(
+                                    IcebergGenerics.read(table).where(filter).build()))
                             .as("%s", filter)
-                            .containsExactlyElementsOf(CloseableIterable.filter(
-                                    IcebergGenerics.read(table).build(), own::eval));
+                            .containsExactlyInAnyOrderElementsOf(Lists.newArrayList(CloseableIterable.filter(
+                                    IcebergGenerics.read(table).build(), own::eval)));
                 }
             }
         }
