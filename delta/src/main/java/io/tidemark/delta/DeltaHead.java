@@ -136,6 +136,11 @@ final class DeltaHead implements SourceHead {
     }
 
     @Override
+    public long sequenceOf(SourceSnapshot snapshot) {
+        return snapshot.id() + 1;
+    }
+
+    @Override
     public boolean tiesVectorsToEntries() {
         return true;
     }

@@ -34,7 +34,8 @@ record Lineage(SourceHead head, SourceSnapshot position, long positionSinceMilli
     }
 
     static Turn current(SourceHead head) {
-        return new Turn(head.current(), head.log().getLast().sinceMillis(), true);
+        return new Turn(head.current(), head.log().getLast().sinceMillis(), true)
+                .counted(0, head.sequenceOf(head.current()));
     }
 
     /** For a table that begins at an earlier snapshot. One that was staged or made on a branch had its turn long after its stamp. */
@@ -44,12 +45,20 @@ record Lineage(SourceHead head, SourceSnapshot position, long positionSinceMilli
         long sinceMillis = logged >= 0
                 ? log.get(logged).sinceMillis()
                 : Math.max(begun.timeMillis(), log.getFirst().sinceMillis());
-        return new Turn(begun, head.after(begun).isPresent() ? begun.timeMillis() : sinceMillis, true);
+        return new Turn(begun, head.after(begun).isPresent() ? begun.timeMillis() : sinceMillis, true)
+                .counted(0, head.sequenceOf(begun));
     }
 
     /** Oldest first, and ending with the current snapshot. Empty if the table is up to date. */
     List<Turn> pending() {
-        return head.after(position).map(this::inLine).orElseGet(this::byLog);
+        List<Turn> turns = new ArrayList<>();
+        long before = head.sequenceOf(position);
+        for (Turn turn : head.after(position).map(this::inLine).orElseGet(this::byLog)) {
+            long number = head.sequenceOf(turn.snapshot());
+            turns.add(turn.counted(before, number));
+            before = number;
+        }
+        return turns;
     }
 
     private List<Turn> inLine(List<SourceSnapshot> line) {
@@ -70,8 +79,14 @@ record Lineage(SourceHead head, SourceSnapshot position, long positionSinceMilli
         }
         int first = known >= 0 ? known + 1 : firstAfterPosition(log);
         Set<Long> placed = new HashSet<>(Set.of(position.id()));
-        log.forEach(entry -> placed.add(entry.snapshotId()));
-        followed.forEach(earlier -> placed.add(earlier.id()));
+        log.subList(first, log.size()).forEach(entry -> placed.add(entry.snapshotId()));
+        // Most commits just follow the one before, and a day has half a million.
+        if (!log.subList(first, log.size()).stream()
+                .flatMap(entry -> head.find(entry.snapshotId()).stream())
+                .allMatch(snapshot -> placed.contains(snapshot.parentId()))) {
+            log.forEach(entry -> placed.add(entry.snapshotId()));
+            followed.forEach(earlier -> placed.add(earlier.id()));
+        }
         List<Turn> turns = new ArrayList<>();
         Turn previous = new Turn(position, positionSinceMillis, false);
         boolean logged = known >= 0;

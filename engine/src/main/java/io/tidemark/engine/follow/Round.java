@@ -60,7 +60,15 @@ final class Round {
 
     /** @param footers of the added data files */
     void addStep(Turn turn, Difference stated, Function<SourceFile, ParquetSource> footers) {
+        addPlainStep(turn.anew(), stated, footers);
+    }
+
+    /** For a step that a read would take in just the same way, and so may have named. */
+    void addPlainStep(Turn turn, Difference stated, Function<SourceFile, ParquetSource> footers) {
         addStep(turn.asRecordedAfter(lastSnapshotId()), turn.sinceMillis(), stated, footers);
+        if (before.header().level() >= SnapshotsFollowed.LEVEL_OF_TAILS) {
+            steps.add(steps.removeLast().after(turn.distance()));
+        }
     }
 
     void addStep(

@@ -19,7 +19,11 @@ class LineageTest {
         SourceHead head = (SourceHead) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {SourceHead.class},
-                (_, method, _) -> method.getName().equals("log") ? log : Optional.empty());
+                (_, method, _) -> switch (method.getName()) {
+                    case "log" -> log;
+                    case "sequenceOf" -> 0L;
+                    default -> Optional.empty();
+                });
         assertThat(Lineage.first(head, new SourceSnapshot(1, 0, 100, "append", ""))
                         .sinceMillis())
                 .isEqualTo(500);

@@ -14,6 +14,7 @@ import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.model.RandomInstant;
 import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.model.TableModel;
 import io.tidemark.simulation.world.Dice;
@@ -151,7 +152,9 @@ final class Auditor implements TableSource {
     }
 
     private long anyInstant() {
-        return dice.nextBoolean() ? state.instant() : dice.nextLong(state.horizon(), state.instant() + 1);
+        return dice.nextBoolean()
+                ? state.instant()
+                : RandomInstant.between(dice, state, state.horizon(), state.instant());
     }
 
     private void checkIsUnreadable() {

@@ -39,14 +39,15 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -67,7 +68,9 @@ public final class Oracle implements StoreWatcher {
     private final RowCopies copies;
     private final Readiness readiness = new Readiness();
     private final Retentions retentions;
-    private final List<TableState> states = new ArrayList<>(List.of(TableState.UNBORN));
+    /** By instant. Those that a record skips show the table as it was before. */
+    private final NavigableMap<Long, TableState> states = new TreeMap<>(Map.of(0L, TableState.UNBORN));
+
     private final Map<Long, Set<String>> neededByInstant = new HashMap<>();
     private final Map<String, Write> writes = new HashMap<>();
     private final Map<String, Question> deletions = new HashMap<>();
@@ -120,11 +123,11 @@ public final class Oracle implements StoreWatcher {
     }
 
     public TableState stateAt(long instant) {
-        return states.get(Math.toIntExact(instant));
+        return Objects.requireNonNull(states.floorEntry(instant)).getValue();
     }
 
     public TableState state() {
-        return states.getLast();
+        return states.lastEntry().getValue();
     }
 
     /** How many slots the true history has. */
@@ -145,7 +148,7 @@ public final class Oracle implements StoreWatcher {
     }
 
     public boolean anyStateSince(long instant, Predicate<TableState> test) {
-        return states.subList((int) instant, states.size()).stream().anyMatch(test);
+        return states.tailMap(stateAt(instant).instant()).values().stream().anyMatch(test);
     }
 
     public void expect(Write write) {
@@ -295,7 +298,7 @@ public final class Oracle implements StoreWatcher {
 
     public void checkServerState(String server, TableState seen) {
         Violation.unless(
-                seen.instant() < states.size() && StateInvariants.alike(seen, states.get((int) seen.instant())),
+                states.containsKey(seen.instant()) && StateInvariants.alike(seen, stateAt(seen.instant())),
                 () -> "A second history: " + server + " has a state at " + seen.instant() + " that the log never had");
     }
 
@@ -467,9 +470,7 @@ public final class Oracle implements StoreWatcher {
     private void record(Change change, long timeMillis, @Nullable String caller) {
         TableState before = state();
         TableState after = StateMachine.apply(before, change, timeMillis, caller);
-        // Snapshots of a source skip instants, which show the table as it was before.
-        states.addAll(Collections.nCopies((int) after.instant() - states.size(), before));
-        states.add(after);
+        states.put(after.instant(), after);
         if (source != null) {
             ModelSource followed = source;
             after.snapshots()
@@ -526,6 +527,6 @@ public final class Oracle implements StoreWatcher {
     }
 
     private Set<String> neededAt(long instant) {
-        return neededByInstant.computeIfAbsent(instant, at -> NeededObjects.of(states.get(at.intValue())));
+        return neededByInstant.computeIfAbsent(instant, at -> NeededObjects.of(stateAt(at)));
     }
 }

@@ -50,8 +50,8 @@ final class FollowMutations {
                             new Edit("SnapshotsFollowed", "state.instant() < vectors.firstInstant", "true"),
                             new Edit(
                                     "SnapshotsFollowed",
-                                    "draft.instant : vectors.firstInstant",
-                                    "draft.instant : Math.max(draft.instant, vectors.firstInstant)"))
+                                    ": vectors.firstInstant - 1",
+                                    ": Math.max(draft.before.instant(), vectors.firstInstant - 1)"))
                     .after(new Edit("Mirror", "FIRST_LEAD = 1_000;", "FIRST_LEAD = 1;")),
             new Mutation(
                     "follow-standing-deletes",

@@ -4,7 +4,6 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
-import io.tidemark.engine.source.SourceHead.Logged;
 import io.tidemark.engine.source.SourcePart;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.model.Cells;
@@ -36,6 +35,9 @@ public final class ModelSource {
     public static final SourceName NAME = new SourceName("lake", "db.events");
     public static final String UUID = "the-source";
 
+    /** A snapshot's id is this and its sequence number. */
+    static final long ID_BEFORE_THE_FIRST = 1_000_000;
+
     record Manifest(SourcePart listed, List<SourceFile> files) {}
 
     /** @param rows kept by the writer as it goes, and never derived from the files */
@@ -64,6 +66,7 @@ public final class ModelSource {
     private long looks;
     private boolean away;
     private boolean delta;
+    private boolean counts = true;
 
     public ModelSource(Schema schema, ObjectStore objects, LongSupplier nanos) {
         this.nanos = nanos;
@@ -103,6 +106,11 @@ public final class ModelSource {
     /** From now on it has one line of versions and one vector for a file, and its commits go by name. */
     public void takeDeltasManners() {
         delta = true;
+    }
+
+    /** As in Iceberg's first format, its snapshots have no sequence numbers. */
+    public void stopCounting() {
+        counts = false;
     }
 
     boolean isDelta() {
@@ -233,7 +241,7 @@ public final class ModelSource {
                 log.clear();
             }
         }
-        return new Head(schema, current().snapshot, Map.copyOf(retained), log, delta);
+        return new Head(schema, current().snapshot, Map.copyOf(retained), log, delta, counts);
     }
 
     private String unlessDeleted(String location) {
@@ -244,7 +252,12 @@ public final class ModelSource {
     }
 
     private record Head(
-            Schema schema, SourceSnapshot current, Map<Long, Version> retained, List<Logged> log, boolean delta)
+            Schema schema,
+            SourceSnapshot current,
+            Map<Long, Version> retained,
+            List<Logged> log,
+            boolean delta,
+            boolean counts)
             implements SourceHead {
         @Override
         public String uuid() {
@@ -263,6 +276,11 @@ public final class ModelSource {
                             .flatMap(entry -> find(entry.snapshotId()).stream())
                             .toList())
                     .filter(_ -> delta);
+        }
+
+        @Override
+        public long sequenceOf(SourceSnapshot snapshot) {
+            return counts ? Math.max(0, snapshot.id() - ID_BEFORE_THE_FIRST) : 0;
         }
 
         @Override

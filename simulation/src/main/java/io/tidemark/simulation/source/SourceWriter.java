@@ -284,7 +284,7 @@ public final class SourceWriter {
                                 && named.stream()
                                         .anyMatch(data -> data.location().equals(file.referenced()))))
                 .toList();
-        long id = 1_000_000 + sequence;
+        long id = ModelSource.ID_BEFORE_THE_FIRST + sequence;
         boolean merges = dice.chance(0.2);
         List<Manifest> manifests = new ArrayList<>();
         List<SourceFile> toList = new ArrayList<>(added);

@@ -21,6 +21,7 @@ import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.model.Cells;
 import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.model.RandomInstant;
 import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.RarePath;
@@ -59,7 +60,9 @@ final class Planner {
             return;
         }
         Index index = dice.oneOf(ready);
-        long at = dice.nextBoolean() ? state.instant() : dice.nextLong(state.horizon(), state.instant() + 1);
+        long at = dice.nextBoolean()
+                ? state.instant()
+                : RandomInstant.between(dice, state, state.horizon(), state.instant());
         Question question = Question.random(dice, client.oracle().model(), state.schema(), index);
         try {
             List<List<@Nullable Object>> rows =

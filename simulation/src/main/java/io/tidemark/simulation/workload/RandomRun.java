@@ -230,6 +230,9 @@ public final class RandomRun {
         if (dice.chance(0.35)) {
             world.note(() -> "the source has Delta's manners");
             source.takeDeltasManners();
+        } else if (dice.chance(0.2)) {
+            world.note(() -> "the source does not count its commits");
+            source.stopCounting();
         }
         SourceWriter writer = new SourceWriter(source, world, () -> rows.rows(Shape.FOLLOWED));
         IntStream.range(0, dice.among(0, 3, 20)).forEach(_ -> writer.step());

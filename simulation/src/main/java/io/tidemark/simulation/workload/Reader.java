@@ -8,6 +8,7 @@ import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.model.RandomInstant;
 import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.RarePath;
@@ -45,7 +46,7 @@ final class Reader {
                 : dice.oneOf(List.copyOf(state.indexes().values()));
         long oldest = Math.max(1, state.horizon() - 3);
         ReadOptions options = oldest < floor && dice.nextBoolean()
-                ? ReadOptions.LATEST.withAt(dice.nextLong(oldest, floor + 1))
+                ? ReadOptions.LATEST.withAt(RandomInstant.between(dice, state, oldest, floor))
                 : ReadOptions.LATEST;
         try {
             if (index != null && dice.chance(0.1)) {

@@ -13,6 +13,7 @@ import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
@@ -47,7 +48,7 @@ public final class Draft {
 
     Draft(TableState before, long timeMillis, @Nullable String caller) {
         this.before = before;
-        this.instant = before.instant() + 1;
+        this.instant = SnapshotInstants.firstFree(before.snapshots(), before.instant() + 1);
         this.timeMillis = timeMillis;
         this.caller = caller;
         header = before.header();
@@ -65,7 +66,7 @@ public final class Draft {
 
     /** For a record that takes several instants, or later ones. Those passed over show the table as it was before. */
     void skipTo(long later) {
-        instant = later;
+        instant = SnapshotInstants.firstFree(snapshots, later);
     }
 
     void note(Event.Kind kind, String detail) {

@@ -17,6 +17,7 @@ import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.PassedTime;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.SourceTail;
 import io.tidemark.timeline.state.TableState;
@@ -27,7 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -57,7 +57,7 @@ public record SnapshotsFollowed(
      * @param added they get the table's next file ids, in this order
      * @param stagedPages the files of so many of the follower's {@link Intake} come before those
      * @param keys its equality deletes, which become a commit of the tail; null for none
-     * @param instant 0 for the next one
+     * @param distance from the snapshot before, which gives its instant: see {@link SnapshotInstants}
      */
     public record Step(
             SourceSnapshot snapshot,
@@ -66,7 +66,7 @@ public record SnapshotsFollowed(
             List<Long> removed,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) int stagedPages,
             @Since(6) @Nullable List<Keys> keys,
-            @Since(6) long instant) {
+            @Since(6) int distance) {
         public Step(SourceSnapshot snapshot, long sinceMillis, List<Added> added, List<Long> removed, int stagedPages) {
             this(snapshot, sinceMillis, added, removed, stagedPages, null, 0);
         }
@@ -77,11 +77,11 @@ public record SnapshotsFollowed(
 
         public Step with(List<Keys> deleted) {
             return new Step(
-                    snapshot, sinceMillis, added, removed, stagedPages, deleted.isEmpty() ? null : deleted, instant);
+                    snapshot, sinceMillis, added, removed, stagedPages, deleted.isEmpty() ? null : deleted, distance);
         }
 
-        Step at(long chosen) {
-            return new Step(snapshot, sinceMillis, added, removed, stagedPages, keys, chosen);
+        public Step after(int commits) {
+            return new Step(snapshot, sinceMillis, added, removed, stagedPages, keys, commits);
         }
     }
 
@@ -127,17 +127,6 @@ public record SnapshotsFollowed(
     /** Rows that have the hash of a key which the source has deleted, for the delete log. */
     public record Doubted(List<Column> key, List<DeleteLogShard> shards) {}
 
-    /** @param instants one for each step, ascending */
-    public SnapshotsFollowed withInstants(List<Long> instants) {
-        return new SnapshotsFollowed(
-                IntStream.range(0, steps.size())
-                        .mapToObj(i -> steps.get(i).at(instants.get(i)))
-                        .toList(),
-                vectors,
-                unappliedKey,
-                deletes);
-    }
-
     @Override
     public Verdict decide(TableState state) {
 
@@ -147,29 +136,29 @@ public record SnapshotsFollowed(
         if (vectors != null) {
             Checks.pin(state, vectors.pin);
             Checks.require(
-                    steps.isEmpty() || state.instant() < vectors.firstInstant,
+                    steps.isEmpty()
+                            || (state.instant() < vectors.firstInstant
+                                    && !SnapshotInstants.isKeptAfter(state, vectors.firstInstant)),
                     "The instants of these snapshots have passed");
         }
         if (deletes != null) {
             Checks.pin(state, deletes.pin);
         }
-        long last = state.instant();
-        for (Step step : steps) {
-            Checks.require(step.instant == 0 || step.instant > last, "The instants of these snapshots have passed");
-            last = Math.max(last + 1, step.instant);
-        }
+
         return Verdict.RECORD;
     }
 
     @Override
     public void apply(Draft draft) {
-        long next = vectors == null ? draft.instant : vectors.firstInstant;
+        long used = vectors == null ? draft.before.instant() : vectors.firstInstant - 1;
         List<Long> instants = new ArrayList<>();
         for (Step step : steps) {
-            draft.skipTo(Math.max(next, step.instant));
-            apply(draft, step);
+            SnapshotInstants.Place place =
+                    SnapshotInstants.place(draft.snapshots, used, step.snapshot, step.distance, draft.timeMillis);
+            draft.instant = place.instant();
+            apply(draft, step, place.named());
             instants.add(draft.instant);
-            next = draft.instant + 1;
+            used = draft.instant;
         }
         draft.following = Objects.requireNonNull(draft.following).withUnappliedKey(unappliedKey);
         if (!steps.isEmpty() && (draft.before.snapshots().isEmpty() || Following.lacksDeletes(draft.before))) {
@@ -246,7 +235,7 @@ public record SnapshotsFollowed(
                 doubted.key));
     }
 
-    private void apply(Draft draft, Step step) {
+    private void apply(Draft draft, Step step, boolean named) {
         // A snapshot's deletes may reach its own files.
         long foldedThrough = unappliedKey == null && deletes == null ? draft.instant : draft.instant - 1;
         long firstNewFile = draft.files.nextId();
@@ -286,7 +275,7 @@ public record SnapshotsFollowed(
         }
         draft.snapshots = draft.snapshots.plus(
                 draft.instant,
-                new Snapshot(draft.instant, snapshot.id(), snapshot.parentId(), time, draft.instant, Map.of()));
+                new Snapshot(draft.instant, snapshot.id(), snapshot.parentId(), time, draft.instant, Map.of(), named));
         draft.note(
                 Event.Kind.SNAPSHOT,
                 snapshot.operation() + " " + snapshot.id(),

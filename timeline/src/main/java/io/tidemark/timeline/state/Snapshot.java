@@ -1,5 +1,6 @@
 package io.tidemark.timeline.state;
 
+import io.tidemark.core.Since;
 import java.util.Map;
 
 /**
@@ -10,12 +11,36 @@ import java.util.Map;
  * @param timeMillis never before its parent's
  * @param lastWrite the latest commit up to here, which is this instant unless it is a compaction
  * @param summary what the writer said about it
+ * @param named see {@link SnapshotInstants}
  */
 public record Snapshot(
-        long instant, long id, long parentId, long timeMillis, long lastWrite, Map<String, String> summary) {
+        long instant,
+        long id,
+        long parentId,
+        long timeMillis,
+        long lastWrite,
+        Map<String, String> summary,
+        @Since(6) boolean named) {
+    private static final Map<String, String> UNRECORDED = Map.of("recorded", "false");
+
+    public Snapshot(
+            long instant, long id, long parentId, long timeMillis, long lastWrite, Map<String, String> summary) {
+        this(instant, id, parentId, timeMillis, lastWrite, summary, false);
+    }
+
     public Snapshot {
         // A decoded empty map is an object of its own, and a day has half a million snapshots.
         summary = summary.isEmpty() ? Map.of() : summary;
+    }
+
+    /** For a state that one server has worked out for its reads, and that is never stored. */
+    Snapshot asUnrecorded() {
+        return new Snapshot(instant, id, parentId, timeMillis, lastWrite, UNRECORDED, named);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    public boolean unrecorded() {
+        return summary == UNRECORDED;
     }
 
     public boolean compaction() {

@@ -252,6 +252,35 @@ public record TableState(
                 following);
     }
 
+    /** The same, with the note that the log lacks its last snapshot. */
+    public TableState withLastSnapshotUnrecorded() {
+        return new TableState(
+                header,
+                instant,
+                horizon,
+                leader,
+                files,
+                tail,
+                indexes,
+                pins,
+                ledger,
+                history,
+                snapshots.plus(
+                        snapshots.lastKey(), snapshots.lastEntry().getValue().asUnrecorded()),
+                following);
+    }
+
+    /** The log has all that this state says of the instants up to here. */
+    public long recordedThrough() {
+        long through = instant;
+        for (Map.Entry<Long, Snapshot> last = snapshots.floorEntry(instant);
+                last != null && last.getValue().unrecorded();
+                last = snapshots.lowerEntry(last.getKey())) {
+            through = last.getKey() - 1;
+        }
+        return through;
+    }
+
     /** Whether work that is written under this pin can still be committed. */
     public boolean pinned(long pin) {
         Index index = indexes.get(pin);
@@ -307,6 +336,10 @@ public record TableState(
         if (at < horizon) {
             throw ErrorCode.EXPIRED.error(
                     "Instant " + at + " has expired: the oldest of table '" + name() + "' is " + horizon);
+        }
+        if (SnapshotInstants.isUnusedName(this, at)) {
+            throw ErrorCode.EXPIRED.error("Instant " + at + " has expired, or was never given out: table '" + name()
+                    + "' kept it for a snapshot of its source, and has not followed that one there");
         }
         if (Following.hasLost(this, at)) {
             throw ErrorCode.EXPIRED.error("Instant " + at + " has expired: the source of table '" + name()

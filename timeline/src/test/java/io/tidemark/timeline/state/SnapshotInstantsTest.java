@@ -1,0 +1,113 @@
+package io.tidemark.timeline.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.Fenced;
+import io.tidemark.timeline.change.FollowingBegun;
+import io.tidemark.timeline.change.SnapshotsFollowed;
+import io.tidemark.timeline.change.SourceCompared;
+import io.tidemark.timeline.change.StateMachine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SnapshotInstantsTest {
+    private static final long NOW_MILLIS = 1_800_000_000_000L;
+
+    private final TableState first = follow(
+            apply(TableState.UNBORN, new FollowingBegun(new SourceName("lake", "db.events"), "uuid")),
+            1,
+            SnapshotInstants.ANEW);
+
+    @Test
+    void aSnapshotGetsItsInstantWhateverIsRecordedBeforeIt() {
+        long named = follow(follow(first, 2, 1), 5, 3).instant();
+
+        TableState busy = follow(withOtherRecords(follow(withOtherRecords(first, 1000), 2, 1), 2000), 5, 3);
+
+        assertThat(SnapshotInstants.mayNameNext(first)).isTrue();
+        assertThat(busy.instant()).isEqualTo(named);
+        busy.checkReadable(named);
+        busy.checkReadable(named - 1);
+    }
+
+    @Test
+    void anInstantThatOtherRecordsHavePassedIsExpiredAndNeverAnotherSnapshots() {
+        List<Long> named = List.of(
+                follow(first, 2, 1).instant(), follow(follow(first, 2, 1), 3, 1).instant());
+        TableState passed = withOtherRecords(first, 3000);
+        assertThat(SnapshotInstants.mayNameNext(passed)).isFalse();
+        assertExpired(passed, named.getFirst());
+
+        TableState late = follow(follow(passed, 2, 1), 3, 1);
+
+        named.forEach(instant -> assertExpired(late, instant));
+        assertThat(SnapshotInstants.mayNameNext(late)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SnapshotInstants.ANEW, SnapshotInstants.UNCOUNTED, SnapshotInstants.REACH + 1})
+    void aSnapshotThatIsFollowedInAnotherWayPassesAllThatReadsMayHaveNamed(int distance) {
+        TableState other = follow(first, 2, distance);
+
+        assertExpired(other, follow(first, 2, 1).instant());
+        assertExpired(other, follow(first, 9, SnapshotInstants.REACH).instant());
+        other.checkReadable(other.instant() - 1);
+    }
+
+    @Test
+    void anotherCommitOfTheSameNumberDoesNotTakeTheInstant() {
+        TableState restored = withOtherRecords(follow(first, 7, 1), 1);
+
+        assertExpired(restored, follow(first, 2, 1).instant());
+    }
+
+    @Test
+    void instantsNeverOutrunTheClock() {
+        TableState state = apply(first, new Fenced("server", first.instant(), NOW_MILLIS * 1000 - 10_000_000));
+        for (int id = 2; id < 5000; id++) {
+            state = follow(state, id, id % 100 == 0 ? SnapshotInstants.ANEW : 1);
+        }
+        assertThat(state.instant()).isLessThan(NOW_MILLIS * 1000 + 5000);
+    }
+
+    @Test
+    void aSourceThatDoesNotCountItsCommitsSkipsNoInstant() {
+        TableState uncounted = follow(first, 2, SnapshotInstants.UNCOUNTED);
+
+        assertThat(SnapshotInstants.mayNameNext(uncounted)).isFalse();
+        assertThat(follow(uncounted, 3, SnapshotInstants.UNCOUNTED).instant()).isEqualTo(uncounted.instant() + 1);
+    }
+
+    private static void assertExpired(TableState state, long instant) {
+        assertThatThrownBy(() -> state.checkReadable(instant))
+                .isInstanceOfSatisfying(
+                        TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.EXPIRED));
+    }
+
+    private static TableState withOtherRecords(TableState before, int count) {
+        TableState state = before;
+        for (int i = 0; i < count; i++) {
+            state = apply(state, new SourceCompared(1));
+            state.checkReadable(state.instant());
+        }
+        return state;
+    }
+
+    private static TableState follow(TableState state, long id, int distance) {
+        SourceSnapshot snapshot = new SourceSnapshot(id, id - 1, id, "append", "list-" + id);
+        return apply(
+                state,
+                new SnapshotsFollowed(
+                        List.of(new SnapshotsFollowed.Step(snapshot, id, List.of(), List.of()).after(distance)), null));
+    }
+
+    private static TableState apply(TableState state, Change change) {
+        return StateMachine.apply(state, change, NOW_MILLIS);
+    }
+}
