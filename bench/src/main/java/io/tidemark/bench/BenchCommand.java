@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
             CustomerCommand.class,
             ShareCommand.class,
             BuildCommand.class,
+            SpotCommand.class,
             WriteCommand.class,
             RiseCommand.class,
             AnalystCommand.class,

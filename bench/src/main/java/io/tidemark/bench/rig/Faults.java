@@ -10,11 +10,11 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
@@ -22,7 +22,7 @@ import java.util.stream.LongStream;
 public final class Faults {
     private final LocalCluster cluster;
     private final Scheduler scheduler;
-    private final Map<String, CompletableFuture<?>> restarts = new HashMap<>();
+    private final Map<String, CompletableFuture<?>> restarts = new ConcurrentHashMap<>();
 
     Faults(LocalCluster cluster, Scheduler scheduler) {
         this.cluster = cluster;
@@ -76,6 +76,14 @@ public final class Faults {
     public void kill(List<String> names) {
         awaitRestarts(names);
         atOnce(names, cluster::kill);
+    }
+
+    /** Sends SIGTERM, and returns when the process has ended. */
+    public void stop(String name) {
+        ProcessHandle.of(cluster.node(name).pid()).ifPresent(process -> {
+            process.destroy();
+            process.onExit().join();
+        });
     }
 
     public void restart(List<String> names) {
