@@ -1,5 +1,11 @@
 package io.tidemark.engine;
 
+import io.tidemark.format.key.KeyHash;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.List;
 import io.tidemark.core.Scheduler;
 import java.time.Duration;
 import java.util.Map;
@@ -17,6 +23,7 @@ public final class PieceKeepers {
     private final @Nullable String url;
     private final Map<String, Long> shunnedSinceNanos = new ConcurrentHashMap<>();
     private final Set<String> answering = ConcurrentHashMap.newKeySet();
+    private volatile @Nullable Set<String> present;
 
     public PieceKeepers(Scheduler scheduler, @Nullable String url) {
         this.scheduler = scheduler;
@@ -26,6 +33,27 @@ public final class PieceKeepers {
     /** Where this node serves its own pieces, if it does. */
     public @Nullable String url() {
         return url;
+    }
+
+    /** The workers that a server has lately heard from. Until it is told, any keeper counts as present. */
+    public void notePresent(List<String> urls) {
+        Set<String> now = Set.copyOf(urls);
+        present = now;
+        shunnedSinceNanos.keySet().retainAll(now);
+        answering.retainAll(now);
+    }
+
+    public boolean isThere(String keeper) {
+        Set<String> known = present;
+        return keeper.equals(url) || ((known == null || known.contains(keeper)) && mayAsk(keeper));
+    }
+
+    /** All workers choose the same one for a keeper, so that its pieces leave the store once. */
+    public Optional<String> standInFor(String keeper) {
+        return Objects.requireNonNullElse(present, Set.<String>of()).stream()
+                .filter(other -> !shunnedSinceNanos.containsKey(other))
+                .max(Comparator.comparingLong(other -> KeyHash.of((keeper + other).getBytes(StandardCharsets.UTF_8))))
+                .filter(this::isThere);
     }
 
     public void shun(String keeper) {

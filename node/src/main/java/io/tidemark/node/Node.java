@@ -102,6 +102,7 @@ public final class Node implements AutoCloseable {
     private String url = "";
     private BooleanSupplier needsServerWarmUp = () -> false;
     private Runnable handOver = () -> {};
+    private Runnable handOverTasks = () -> {};
 
     private Node() {}
 
@@ -349,6 +350,7 @@ public final class Node implements AutoCloseable {
                     forWorkersReads);
             routes.add(HttpTransport.workerRoute(worker::handle));
             stops.push(worker::close);
+            handOverTasks = worker::handOver;
             worker.start();
         }
         if (!options.role.serves()) {
@@ -368,6 +370,7 @@ public final class Node implements AutoCloseable {
         stops.push(() -> {
             LOG.info("{} is stopping", name);
             handOver.run();
+            handOverTasks.run();
             http.drain();
         });
     }

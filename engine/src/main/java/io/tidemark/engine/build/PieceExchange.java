@@ -1,5 +1,9 @@
 package io.tidemark.engine.build;
 
+import io.tidemark.format.run.KeptPieces;
+import java.util.Optional;
+import java.util.Objects;
+import java.util.HashMap;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
@@ -24,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads a backfill's pieces from the workers that made them. The store has every piece too, and a merge
+ * Reads a backfill's pieces from the workers that made them, or from those that stand in for them. The store has every piece too, and a merge
  * checks what it reads, so a keeper that is lost, frozen, forgetful or wrong costs only a little time.
  */
 public final class PieceExchange {
@@ -39,18 +43,14 @@ public final class PieceExchange {
     private static final int PARALLEL_REQUESTS = 16;
     private static final double BYTES_PER_REQUEST = 2 << 20;
 
-    /** In the cache, marks a piece that its keeper has let go. */
-    private record Forgotten(OwnObject origin) implements CacheKey {
-        static Forgotten of(Slice slice) {
-            return new Forgotten(new OwnObject(slice.location()));
-        }
-    }
+    /** In the cache, marks a piece whose slices a worker did not give. It may give the small ones, and not the large. */
+    private record Forgotten(OwnObject origin, String worker, boolean small) implements CacheKey {}
 
     private PieceExchange() {}
 
     /** The keeper's end. */
     public static byte[] answer(NodeContext node, byte[] request) {
-        return PieceReply.answer(node.runWriter().keptPieces(), request);
+        return PieceReply.answer(node.runWriter().keptPieces(), node.scheduler(), request);
     }
 
     /**
@@ -64,17 +64,15 @@ public final class PieceExchange {
         try {
             return merge.apply(copies, copies);
         } catch (DamagedObjectException damage) {
-            String keeper = keepers.get(damage.location());
-            if (keeper != null) {
-                node.pieces().shun(keeper);
-            } else if (!copies.ownUsed.contains(damage.location())) {
+            String source = copies.sources.get(damage.location());
+            if (source == null) {
                 throw damage;
             }
+            if (!source.equals(copies.self)) {
+                node.pieces().shun(source);
+            }
             R merged = merge.apply(node.store(), Prefetch.NONE);
-            LOG.warn(
-                    "The copy on worker {} differs from the store's. {}",
-                    keeper == null ? node.pieces().url() : keeper,
-                    damage.getMessage());
+            LOG.warn("The copy on worker {} differs from the store's. {}", source, damage.getMessage());
             return merged;
         }
     }
@@ -83,63 +81,91 @@ public final class PieceExchange {
     private static final class Copies extends ForwardingStore implements Prefetch {
         private final NodeContext node;
         private final Map<String, String> keepers;
-        private final Set<String> ownUsed = ConcurrentHashMap.newKeySet();
+        private final KeptPieces own;
+        private final String self;
+        /** By location, the worker whose copy was used. */
+        private final Map<String, String> sources = new ConcurrentHashMap<>();
 
         Copies(NodeContext node, Map<String, String> keepers) {
             super(node.store());
             this.node = node;
             this.keepers = keepers;
+            this.own = node.runWriter().keptPieces();
+            this.self = Objects.requireNonNullElse(node.pieces().url(), "");
         }
 
         @Override
         public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
-            if (node.runWriter().keptPieces().copy(slice, target, targetOffset)) {
-                ownUsed.add(slice.location());
+            Read read = new Read(slice, target, targetOffset);
+            if (!own.has(slice)) {
+                fill(List.of(read));
+            }
+            if (read.filled()) {
                 return;
             }
-            Read read = new Read(slice, target, targetOffset);
-            if (keeperOf(slice) instanceof String keeper) {
-                fetch(keeper, List.of(read));
-            }
-            if (!read.filled()) {
+            if (own.copy(slice, target, targetOffset)) {
+                sources.putIfAbsent(slice.location(), self);
+            } else {
                 inner.read(slice, etag, target, targetOffset);
             }
         }
 
-        /** Asks each keeper once for all that it has. */
+        /** Asks each keeper once for all that it has, and then the stand-ins of those that were silent. */
         @Override
         public void fill(List<Read> reads) {
-            Map<String, List<Read>> byKeeper = new TreeMap<>();
+            askEach(askEach(reads));
+        }
+
+        /** Returns the reads that got no answer. */
+        private List<Read> askEach(List<Read> reads) {
+            Map<String, Optional<String>> standIns = new HashMap<>();
+            Map<String, List<Read>> byWorker = new TreeMap<>();
             for (Read read : reads) {
-                if (keeperOf(read.slice()) instanceof String keeper) {
-                    byKeeper.computeIfAbsent(keeper, _ -> new ArrayList<>()).add(read);
-                }
+                workerFor(read.slice(), standIns)
+                        .ifPresent(worker ->
+                                byWorker.computeIfAbsent(worker, _ -> new ArrayList<>()).add(read));
             }
             List<Map.Entry<String, List<Read>>> requests = new ArrayList<>();
-            byKeeper.forEach(
-                    (keeper, its) -> Groups.packed(its, read -> read.slice().length() / BYTES_PER_REQUEST)
-                            .forEach(some -> requests.add(Map.entry(keeper, some))));
+            byWorker.forEach(
+                    (worker, its) -> Groups.packed(its, read -> read.slice().length() / BYTES_PER_REQUEST)
+                            .forEach(some -> requests.add(Map.entry(worker, some))));
             // Merges start together, and would all ask the same worker first.
             Collections.shuffle(requests, node.scheduler().random());
-            node.scheduler().map(requests, PARALLEL_REQUESTS, request -> {
-                fetch(request.getKey(), request.getValue());
-                return request;
-            });
+            return node
+                    .scheduler()
+                    .map(
+                            requests,
+                            PARALLEL_REQUESTS,
+                            request -> fetch(request.getKey(), request.getValue())
+                                    ? List.<Read>of()
+                                    : request.getValue())
+                    .stream()
+                    .flatMap(List::stream)
+                    .toList();
         }
 
-        /** Null unless another worker is worth asking. */
-        private @Nullable String keeperOf(Slice slice) {
-            String keeper = keepers.get(slice.location());
-            return keeper == null
-                            || keeper.equals(node.pieces().url())
-                            || node.cache().ifPresent(Forgotten.of(slice)) != null
-                    ? null
-                    : keeper;
+        /** Empty unless a worker, which may be this one, is worth asking. */
+        private Optional<String> workerFor(Slice slice, Map<String, Optional<String>> standIns) {
+            return Optional.ofNullable(keepers.get(slice.location()))
+                    .flatMap(keeper -> node.pieces().isThere(keeper)
+                            ? Optional.of(keeper)
+                            : standIns.computeIfAbsent(keeper, node.pieces()::standInFor)
+                                    .filter(_ -> own.isWorthBorrowing(slice)))
+                    .filter(worker -> node.cache().ifPresent(forgotten(slice, worker)) == null);
         }
 
-        private void fetch(String keeper, List<Read> reads) {
-            if (!node.pieces().mayAsk(keeper)) {
-                return;
+        private Forgotten forgotten(Slice slice, String worker) {
+            return new Forgotten(new OwnObject(slice.location()), worker, own.isWorthBorrowing(slice));
+        }
+
+        /** Returns whether it answered. */
+        private boolean fetch(String keeper, List<Read> reads) {
+            if (keeper.equals(self)) {
+                own.borrow(reads.stream().map(Read::slice).toList(), node.scheduler());
+                return true;
+            }
+            if (!node.pieces().isThere(keeper)) {
+                return false;
             }
             long bytes = reads.stream().mapToLong(read -> read.slice().length()).sum();
             byte[] reply;
@@ -151,22 +177,23 @@ public final class PieceExchange {
                                 LEAST_PATIENCE.plusNanos(PATIENCE_NANOS_PER_BYTE * bytes));
             } catch (TidemarkException silent) {
                 node.pieces().shun(keeper);
-                return;
+                return false;
             }
             if (!PieceReply.fill(reads, reply)) {
                 node.pieces().shun(keeper);
-                return;
+                return false;
             }
             node.pieces().heardFrom(keeper);
             node.metrics().counter(BYTES_FROM_PEERS).increment(reply.length - reads.size());
-            reads.stream()
-                    .filter(read -> !read.filled())
-                    .map(Read::slice)
-                    .forEach(slice -> node.cache()
-                            .get(
-                                    Forgotten.of(slice),
-                                    () -> true,
-                                    _ -> slice.location().length()));
+            for (Read read : reads) {
+                String location = read.slice().location();
+                if (read.filled()) {
+                    sources.put(location, keeper);
+                } else {
+                    node.cache().get(forgotten(read.slice(), keeper), () -> true, _ -> location.length());
+                }
+            }
+            return true;
         }
     }
 }

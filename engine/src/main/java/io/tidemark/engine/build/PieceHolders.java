@@ -10,13 +10,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Which of the present workers may have a copy of each piece of a segment. */
+/** Which worker made each piece of a segment. Others stand in for those that have gone. */
 final class PieceHolders {
     private final Map<String, String> byLocation = new HashMap<>();
 
-    PieceHolders(Segment segment, Set<String> workerUrls) {
+    PieceHolders(Segment segment) {
         for (Segment.Piece piece : segment.pieces().values()) {
-            if (piece.keeper() instanceof String url && workerUrls.contains(url)) {
+            if (piece.keeper() instanceof String url) {
                 piece.run()
                         .shards()
                         .forEach(shard -> byLocation.put(shard.slice().location(), url));

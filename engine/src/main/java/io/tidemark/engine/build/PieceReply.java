@@ -1,5 +1,6 @@
 package io.tidemark.engine.build;
 
+import io.tidemark.core.Scheduler;
 import io.tidemark.format.run.KeptPieces;
 import io.tidemark.format.run.Prefetch;
 import io.tidemark.store.Slice;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * What one worker asks another for, and how that answers. It never reads the store.
+ * What one worker asks another for, and how that answers.
  *
  * <pre>reply = the bytes of each slice that it has, and then has:u8 for every slice</pre>
  */
@@ -23,8 +24,9 @@ final class PieceReply {
         return Smile.write(new Request(reads.stream().map(Prefetch.Read::slice).toList()));
     }
 
-    static byte[] answer(KeptPieces kept, byte[] request) {
+    static byte[] answer(KeptPieces kept, Scheduler scheduler, byte[] request) {
         List<Slice> slices = Smile.read(request, Request.class).slices();
+        kept.borrow(slices, scheduler);
         byte[] has = new byte[slices.size()];
         long length = 0;
         for (int i = 0; i < has.length; i++) {

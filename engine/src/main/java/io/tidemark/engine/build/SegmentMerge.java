@@ -61,7 +61,7 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
                 .boxed()
                 .toList();
         long rows = IndexTasks.coveredRows(pieces);
-        PieceHolders keepers = new PieceHolders(segment, term.board().workerUrls());
+        PieceHolders keepers = new PieceHolders(segment);
         boolean large = Sizes.isLarge(rows, term.settings());
         MergeReceipts receipts = large ? new MergeReceipts(term.node(), job, MergeReceipts.nameOf(segment)) : null;
         Map<Integer, CompletableFuture<List<Shard>>> merged = new TreeMap<>();

@@ -3,6 +3,7 @@ package io.tidemark.engine.build;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.IntStream;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
@@ -45,7 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PieceExchangeTest {
     private static final IndexSpec INDEX =
             new IndexSpec(1, Layout.HASH, List.of(new Column(1, "number", Type.Primitive.LONG, true)));
-    private static final Output OUTPUT = new Output("work/");
+    private static final Output OUTPUT = new Output("tables/t/work/1-");
     private static final int ROWS = 300_000;
 
     private final SystemScheduler scheduler = new SystemScheduler();
@@ -78,11 +79,67 @@ class PieceExchangeTest {
     }
 
     @Test
-    void aKeeperThatHasRestartedIsAskedOnce() {
+    void aKeeperThatHasRestartedIsAskedOnceForLargeSlicesAndOnceForTheDirectory() {
         NodeContext restarted = worker("keeper", new CountingStore(store), request -> request);
         assertThat(mergeAsking(request -> PieceExchange.answer(restarted, request)))
                 .isEqualTo(mergeOn(keeper));
-        assertThat(calls).hasValue(1);
+        assertThat(calls).hasValue(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStandInReadsALostKeepersPieceOnceForAllMerges(boolean knownToBeGone) {
+        CountingStore itsStore = new CountingStore(store);
+        NodeContext standIn = worker("stand-in", itsStore, request -> request);
+        NodeContext merger = worker("merger", mergersStore, request -> {
+            if (calls.get() == 1 && !knownToBeGone) {
+                throw ErrorCode.UNAVAILABLE.error("No reply in time");
+            }
+            return PieceExchange.answer(standIn, request);
+        });
+        merger.pieces().notePresent(knownToBeGone ? List.of("stand-in") : List.of("keeper", "stand-in"));
+        long bytes = piece.list().getFirst().slice().length();
+
+        readInSmallSlices(merger);
+
+        assertThat(mergersStore.count(RequestKind.READ).requests()).isZero();
+        assertThat(itsStore.count(RequestKind.READ).bytes()).isEqualTo(bytes);
+        assertThat(itsStore.count(RequestKind.READ).requests()).isEqualTo(Math.ceilDiv(bytes, 32 << 10));
+    }
+
+    @Test
+    void aStandInWithNoRoomLeavesThePiecesToTheMerges() {
+        CountingStore itsStore = new CountingStore(store);
+        NodeContext cramped = worker("keeper", itsStore, 64 << 10, request -> request);
+        Slice whole = piece.list().getFirst().slice();
+        List<Slice> scattered = LongStream.range(0, 1000)
+                .mapToObj(i -> whole.slice(i % 30 * (32 << 10), 100))
+                .toList();
+
+        scattered.forEach(slice -> PieceExchange.answer(cramped, Smile.write(new PieceReply.Request(List.of(slice)))));
+
+        assertThat(itsStore.count(RequestKind.READ).bytes()).isBetween(1L, (64 << 10) + 4L * 100 * scattered.size());
+    }
+
+    @Test
+    void allWorkersChooseTheSameStandInsAndSpreadThem() {
+        List<String> present = IntStream.range(0, 20).mapToObj(i -> "worker-" + i).toList();
+        NodeContext other = worker("other", mergersStore, request -> request);
+        keeper.pieces().notePresent(present);
+        other.pieces().notePresent(present.reversed());
+        List<String> gone = IntStream.range(0, 20).mapToObj(i -> "gone-" + i).toList();
+
+        assertThat(gone).allMatch(url -> keeper.pieces().standInFor(url).equals(other.pieces().standInFor(url)));
+        assertThat(gone.stream().map(keeper.pieces()::standInFor).distinct()).hasSizeGreaterThan(8);
+    }
+
+    private void readInSmallSlices(NodeContext merger) {
+        Slice whole = piece.list().getFirst().slice();
+        for (long at = 0; at < whole.length(); at += 3000) {
+            Slice slice = whole.slice(at, Math.min(3000, whole.length() - at));
+            byte[] read = PieceExchange.merge(merger, Map.of(whole.location(), "keeper"), (from, _) -> from.read(slice));
+            assertThat(read).isEqualTo(store.read(slice));
+        }
     }
 
     @ParameterizedTest
@@ -205,6 +262,10 @@ class PieceExchangeTest {
     }
 
     private NodeContext worker(String url, CountingStore itsStore, UnaryOperator<byte[]> peer) {
+        return worker(url, itsStore, 1 << 24, peer);
+    }
+
+    private NodeContext worker(String url, CountingStore itsStore, long cacheBytes, UnaryOperator<byte[]> peer) {
         Transport transport = new Transport() {
             @Override
             public byte[] call(String server, byte[] message, Duration timeout) {
@@ -217,7 +278,7 @@ class PieceExchangeTest {
                 return peer.apply(message);
             }
         };
-        ReadCache cache = new ReadCache(scheduler, 1 << 24);
+        ReadCache cache = new ReadCache(scheduler, cacheBytes);
         return new NodeContext(scheduler, itsStore, cache, transport, new SimpleMeterRegistry(), Settings.DEFAULT)
                 .reachableAt(url);
     }

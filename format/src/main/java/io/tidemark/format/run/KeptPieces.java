@@ -1,5 +1,6 @@
 package io.tidemark.format.run;
 
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.Buffers;
 import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
@@ -21,32 +22,10 @@ import org.slf4j.LoggerFactory;
 public final class KeptPieces extends ForwardingStore {
     private static final Logger LOG = LoggerFactory.getLogger(KeptPieces.class);
 
-    /** A buffer that was sent to the store. Taking it over costs no copy. */
-    private static final class InMemory implements Scratch.Kept {
-        private byte @Nullable [] buffer;
-
-        InMemory(byte[] buffer) {
-            this.buffer = buffer;
-        }
-
-        @Override
-        public synchronized void read(int offset, byte[] target, int targetOffset, int length) throws IOException {
-            if (buffer == null) {
-                throw new IOException("The piece was let go");
-            }
-            System.arraycopy(buffer, offset, target, targetOffset, length);
-        }
-
-        @Override
-        public synchronized void free() {
-            Buffers.giveBack(Objects.requireNonNull(buffer));
-            buffer = null;
-        }
-    }
-
     private final PieceSpace space;
     private final PieceCache memory;
     private final PieceCache disk;
+    private final BorrowedPieces borrowed;
     private final AtomicBoolean warned = new AtomicBoolean();
 
     KeptPieces(ObjectStore store, long heapBytes) {
@@ -61,8 +40,13 @@ public final class KeptPieces extends ForwardingStore {
     KeptPieces(ObjectStore store, PieceSpace space, @Nullable Heap heap) {
         super(store);
         this.space = space;
-        this.memory = new PieceCache(space.memoryBytes(), heap == null ? null : heap.claim(HeapAccount.BUILD_BUFFERS));
+        this.memory = inMemory(space, heap);
         this.disk = new PieceCache(space.diskBytes(), null);
+        this.borrowed = new BorrowedPieces(store, inMemory(space, heap), space.memoryBytes());
+    }
+
+    private static PieceCache inMemory(PieceSpace space, @Nullable Heap heap) {
+        return new PieceCache(space.memoryBytes(), heap == null ? null : heap.claim(HeapAccount.BUILD_BUFFERS));
     }
 
     ObjectStore inner() {
@@ -71,7 +55,7 @@ public final class KeptPieces extends ForwardingStore {
 
     /** Takes a buffer of {@link Buffers} that holds an object's bytes from that offset on. */
     void keep(String location, long offset, byte[] buffer, int length) {
-        memory.add(new PieceCache.Part(location, offset, length, buffer.length, new InMemory(buffer)));
+        memory.add(PieceCache.Part.inMemory(location, offset, buffer, length));
     }
 
     /** As {@link #keep}. */
@@ -93,6 +77,17 @@ public final class KeptPieces extends ForwardingStore {
     public void forgetIfUnused() {
         memory.forgetIfUnused();
         disk.forgetIfUnused();
+        borrowed.forgetIfUnused();
+    }
+
+    /** Whether a worker that lacks the slice would {@link #borrow} it. */
+    public boolean isWorthBorrowing(Slice slice) {
+        return borrowed.suits(slice);
+    }
+
+    /** Tries to get those of the slices that it did not write, or has let go, from the store. */
+    public void borrow(List<Slice> slices, Scheduler scheduler) {
+        borrowed.load(slices.stream().filter(slice -> ownPartsOf(slice).isEmpty()).toList(), scheduler);
     }
 
     @Override
@@ -125,6 +120,11 @@ public final class KeptPieces extends ForwardingStore {
     }
 
     private List<PieceCache.Part> partsOf(Slice slice) {
+        List<PieceCache.Part> own = ownPartsOf(slice);
+        return own.isEmpty() ? borrowed.find(slice) : own;
+    }
+
+    private List<PieceCache.Part> ownPartsOf(Slice slice) {
         List<PieceCache.Part> inMemory = memory.find(slice);
         return inMemory.isEmpty() ? disk.find(slice) : inMemory;
     }

@@ -1,5 +1,7 @@
 package io.tidemark.format.run;
 
+import java.io.IOException;
+import io.tidemark.core.Buffers;
 import io.tidemark.core.Heap;
 import io.tidemark.store.Slice;
 import java.lang.ref.Cleaner;
@@ -18,8 +20,35 @@ import org.jspecify.annotations.Nullable;
 final class PieceCache {
     /** @param size what it takes of the budget */
     record Part(String location, long offset, int length, int size, Scratch.Kept bytes) {
+        /** Takes over a buffer of {@link Buffers}, which costs no copy. */
+        static Part inMemory(String location, long offset, byte[] buffer, int length) {
+            return new Part(location, offset, length, buffer.length, new InMemory(buffer));
+        }
+
         long end() {
             return offset + length;
+        }
+    }
+
+    private static final class InMemory implements Scratch.Kept {
+        private byte @Nullable [] buffer;
+
+        InMemory(byte[] buffer) {
+            this.buffer = buffer;
+        }
+
+        @Override
+        public synchronized void read(int offset, byte[] target, int targetOffset, int length) throws IOException {
+            if (buffer == null) {
+                throw new IOException("The piece was let go");
+            }
+            System.arraycopy(buffer, offset, target, targetOffset, length);
+        }
+
+        @Override
+        public synchronized void free() {
+            Buffers.giveBack(Objects.requireNonNull(buffer));
+            buffer = null;
         }
     }
 

@@ -150,10 +150,14 @@ public final class Machine {
             checkedInstants.clear();
             process.afterEachStep(() -> started.knownTables().forEach(this::checkHistory));
         } else {
-            worker = new Worker(node.reachableAt(name), name, workerSlots);
+            Worker started = new Worker(node.reachableAt(name), name, workerSlots);
+            worker = started;
             calls = new Panelist(node)::handle;
-            start = worker::start;
-            shutdown = worker::close;
+            start = started::start;
+            shutdown = () -> {
+                started.handOver();
+                started.close();
+            };
         }
         process.launch(() -> {
             if (plain instanceof ClusterStore several) {

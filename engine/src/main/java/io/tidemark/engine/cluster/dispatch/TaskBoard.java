@@ -40,9 +40,6 @@ public final class TaskBoard implements StoreQueues.Workers {
     private static final Result WORKER_GONE =
             Result.of(new Failure(ErrorCode.UNAVAILABLE, "The task's worker has left, or is set aside", null));
 
-    /** Among many workers, the second copy of some slow task lands on a slow worker too. */
-    private static final int MAX_COPIES = 3;
-
     private static final Duration LEAST_BETWEEN_NEWS = Duration.ofMillis(100);
     private static final Duration BETWEEN_NEWS_FOR_EACH_WORKER = Duration.ofMillis(5);
 
@@ -57,6 +54,8 @@ public final class TaskBoard implements StoreQueues.Workers {
     private long nextLeaseId;
     private int mostSlots;
     private @Nullable List<String> byName;
+    private List<String> peers = List.of();
+    private boolean peersMayDiffer;
 
     public TaskBoard(Scheduler scheduler, WritesInFlight writes) {
         this.scheduler = scheduler;
@@ -97,7 +96,7 @@ public final class TaskBoard implements StoreQueues.Workers {
         if (worker == null) {
             shares.queue(group.lane).add(ticket, group.brief);
             open.offerWhile(() -> queued(group.lane) > 0, group.lane, seat -> fill(seat, Spread.EVEN));
-        } else if (seats.get(worker) instanceof WorkerState seat && !seat.standing.isAside(scheduler.nanoTime())) {
+        } else if (seats.get(worker) instanceof WorkerState seat && seat.takesTasks(scheduler.nanoTime())) {
             seat.reserved.add(ticket);
             fill(seat, Spread.EVEN);
         } else {
@@ -127,6 +126,7 @@ public final class TaskBoard implements StoreQueues.Workers {
             if (poll.sequence() <= seat.sequence) {
                 return new Message.Assignments(List.of(), false, 0, null);
             }
+            peersMayDiffer |= seat.isOverdue(scheduler.nanoTime());
             seat.sequence = poll.sequence();
             shares.slots += poll.slots() - seat.slots;
             seat.slots = poll.slots();
@@ -141,6 +141,13 @@ public final class TaskBoard implements StoreQueues.Workers {
                     .filter(id -> !poll.running().contains(id))
                     .toList()
                     .forEach(id -> giveUp(seat, id).attempts.lost(seat, scheduler.nanoTime()));
+            if (poll.isLast()) {
+                seat.hasLeft = true;
+                seat.wasStopped = true;
+                peersMayDiffer = true;
+                dispatch(Spread.ANY);
+                return new Message.Assignments(List.of(), false, 0, null);
+            }
             fill(seat, Spread.EVEN);
             standsStill = besideServer && !shares.anyIsBehind();
             busy = !seat.leases.isEmpty();
@@ -148,9 +155,13 @@ public final class TaskBoard implements StoreQueues.Workers {
         awaitNews(seat, reply, standsStill && busy, forNews ? betweenNews() : POLL_WAIT);
         boolean behind;
         Runnable awaitNote;
+        List<String> newPeers;
         long standstillNanos = standsStill ? writes.standstill().toNanos() : 0;
         synchronized (this) {
             reply.complete(Map.of());
+            seat.answeredSequence = Math.max(seat.answeredSequence, poll.sequence());
+            seat.answeredNanos = scheduler.nanoTime();
+            newPeers = peersIfNewTo(seat);
             behind = shares.anyIsBehind();
             seat.toldToStandUntilNanos = scheduler.nanoTime() + standstillNanos;
             awaitNote = ownDeaths == null ? () -> {} : ownDeaths.note(seat);
@@ -165,12 +176,34 @@ public final class TaskBoard implements StoreQueues.Workers {
                         .toList(),
                 behind,
                 standstillNanos,
-                null);
+                null,
+                newPeers);
+    }
+
+    /** Only a build's tasks ask other workers. */
+    private @Nullable List<String> peersIfNewTo(WorkerState seat) {
+        if (seat.running(Lane.BUILD) == 0) {
+            return null;
+        }
+        if (peersMayDiffer) {
+            long now = scheduler.nanoTime();
+            peers = seats.values().stream()
+                    .filter(other -> !other.isOverdue(now))
+                    .map(other -> other.url)
+                    .filter(Objects::nonNull)
+                    .distinct()
+                    .toList();
+            peersMayDiffer = false;
+        }
+        boolean isNew = !peers.equals(seat.toldOfPeers);
+        seat.toldOfPeers = peers;
+        return isNew ? peers : null;
     }
 
     private WorkerState newSeat(Message.Poll first) {
         casualties.lives(first.worker());
         byName = null;
+        peersMayDiffer = true;
         return new WorkerState(first.worker(), open.placeFor(first.url()), scheduler.nanoTime());
     }
 
@@ -199,10 +232,14 @@ public final class TaskBoard implements StoreQueues.Workers {
                 : lease.ticket().task();
     }
 
-    public synchronized void noteStopping(String worker) {
-        if (seats.get(worker) instanceof WorkerState seat) {
-            seat.wasStopped = true;
+    /** The worker gets no more tasks. Returns whether anybody still waits for one that it has. */
+    public synchronized boolean noteStopping(String worker) {
+        if (!(seats.get(worker) instanceof WorkerState seat)) {
+            return false;
         }
+        seat.wasStopped = true;
+        byName = null;
+        return seat.leases.values().stream().anyMatch(lease -> !lease.ticket().result.isDone());
     }
 
     public void report(Message.Report report) {
@@ -252,7 +289,7 @@ public final class TaskBoard implements StoreQueues.Workers {
         ticket.result.complete(result);
     }
 
-    /** Forgets silent workers and queues another copy of slow tasks. */
+    /** Forgets silent workers and queues another copy of the tasks that are {@linkplain SpareCopies in doubt}. */
     public void review() {
         List<Ticket> stranded = new ArrayList<>();
         review(stranded);
@@ -271,37 +308,31 @@ public final class TaskBoard implements StoreQueues.Workers {
                 }
                 open.remove(seat);
             }
-            if (now - seat.heardNanos > SILENCE_NANOS || seat.standing.isAside(now)) {
+            if (now - seat.heardNanos > SILENCE_NANOS || !seat.takesTasks(now)) {
                 stranded.addAll(seat.reserved);
                 seat.reserved.clear();
             }
-            for (WorkerState.Lease lease : seat.leases.values()) {
-                Ticket ticket = lease.ticket();
-                if (ticket.succeeded) {
-                    seat.standing.outrun(lease.startNanos(), now);
-                }
-                if (ticket.running < MAX_COPIES
-                        && !ticket.queued
-                        && !ticket.bound
-                        && seats.size() > 1
-                        && ticket.group.slow(now - ticket.startedNanos)) {
-                    shares.queue(ticket.group.lane).add(ticket, false);
-                }
-            }
+                seat.leases.values().stream()
+                        .filter(lease -> lease.ticket().succeeded)
+                        .forEach(lease -> seat.standing.outrun(lease.startNanos(), now));
+        }
+        if (seats.size() > 1) {
+            SpareCopies.queue(seats.values(), shares, now);
         }
         seats.values().removeIf(seat -> now - seat.heardNanos > SILENCE_NANOS);
         shares.slots = seats.values().stream().mapToInt(seat -> seat.slots).sum();
         mostSlots = seats.values().stream().mapToInt(seat -> seat.mostSlots).sum();
         byName = null;
+        peersMayDiffer = true;
         shares.review();
         dispatch(Spread.EVEN);
         dispatch(Spread.ANY);
     }
 
-    /** Those that are polling, and not {@linkplain #setAside set aside}. */
+    /** Those that are polling, and neither stopping nor {@linkplain #setAside set aside}. */
     public synchronized List<String> workers() {
         return seats.values().stream()
-                .filter(seat -> !seat.standing.isAside(scheduler.nanoTime()))
+                .filter(seat -> seat.takesTasks(scheduler.nanoTime()))
                 .map(seat -> seat.worker)
                 .toList();
     }
@@ -405,7 +436,7 @@ public final class TaskBoard implements StoreQueues.Workers {
     private void fill(WorkerState seat, Spread spread) {
         long now = scheduler.nanoTime();
         CompletableFuture<Map<Long, Ticket>> poll = seat.waitingPoll;
-        if (poll == null || poll.isDone() || now - seat.restUntilNanos < 0) {
+        if (poll == null || poll.isDone() || seat.wasStopped || now - seat.restUntilNanos < 0) {
             return;
         }
         Map<Long, Ticket> given = new LinkedHashMap<>();

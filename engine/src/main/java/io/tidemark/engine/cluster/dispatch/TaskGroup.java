@@ -12,6 +12,7 @@ public final class TaskGroup {
     private static final double SLOW_FACTOR_OF_LAST_TASKS = 1.25;
 
     private static final int TASKS_PER_LAST_TASK = 8;
+    private static final int FEW_COPIES = 8;
     private static final long MIN_SLOW_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long AWAITED_SLOW_NANOS = Duration.ofSeconds(3).toNanos();
     private static final long UNKNOWN_SLOW_NANOS = Duration.ofSeconds(60).toNanos();
@@ -61,9 +62,13 @@ public final class TaskGroup {
         totalNanos += nanos;
     }
 
-    boolean slow(long nanos) {
+    /** @param copied how many tasks have a copy now. When most are slow, they wait for something that copies would load further. */
+    boolean slow(long nanos, int copied) {
         if (finished == 0) {
             return nanos > slowAtFirstNanos;
+        }
+        if (copied >= Math.max(FEW_COPIES, submitted / TASKS_PER_LAST_TASK) && nanos <= UNKNOWN_SLOW_NANOS) {
+            return false;
         }
         boolean last = sealed && (submitted - finished) * TASKS_PER_LAST_TASK <= submitted;
         return nanos

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.dispatch;
 
+import java.util.List;
 import io.tidemark.engine.task.Lane;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class WorkerState {
     /** Quick tasks mostly wait for the store, so even one slot can have two beside it. */
     private static final int LEAST_QUICK_TASKS = 2;
+
+    /** A worker polls again as soon as it has a reply. */
+    private static final long OVERDUE_NANOS = Duration.ofSeconds(1).toNanos();
 
     record Lease(Ticket ticket, long startNanos) {}
 
@@ -32,7 +36,11 @@ final class WorkerState {
     String url;
 
     long heardNanos;
+    long answeredSequence = -1;
+    long answeredNanos;
     boolean wasStopped;
+    boolean hasLeft;
+    List<String> toldOfPeers = List.of();
     long restUntilNanos;
     /** Writes read it without the board. */
     volatile long toldToStandUntilNanos;
@@ -46,6 +54,15 @@ final class WorkerState {
         standing = new WorkerBackoff(worker);
         restUntilNanos = nowNanos;
         toldToStandUntilNanos = nowNanos;
+    }
+
+    /** It has probably died. That is no verdict, so it keeps its leases. */
+    boolean isOverdue(long nowNanos) {
+        return hasLeft || (answeredSequence == sequence && nowNanos - answeredNanos > OVERDUE_NANOS);
+    }
+
+    boolean takesTasks(long nowNanos) {
+        return !wasStopped && !standing.isAside(nowNanos);
     }
 
     boolean hasRoom(Lane lane) {

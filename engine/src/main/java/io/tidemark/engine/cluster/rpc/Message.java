@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.rpc;
 
+import io.tidemark.core.Since;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -105,17 +106,27 @@ public sealed interface Message {
             long sequence,
             int slots,
             Set<Long> running,
-            @Nullable String url) implements Message {}
+            @Nullable String url) implements Message {
+        /** It gives back whatever tasks the worker still has. */
+        public static Poll last(String worker) {
+            return new Poll(worker, Long.MAX_VALUE, 0, Set.of(), null);
+        }
+
+        public boolean isLast() {
+            return sequence == Long.MAX_VALUE;
+        }
+    }
 
     record Report(String worker, long task, Result result) implements Message {}
 
-    /** The worker was asked to stop, so its silence is no fault of its tasks. */
+    /** The worker was asked to stop, so its silence is no fault of its tasks. The reply says whether one of them is still wanted. */
     record Stopping(String worker) implements Message {}
 
     /**
      * @param upkeepIsBehind its requests then get more places, as no limit may let a tail grow for good
      * @param standstillNanos how long to wait for writes in flight, unless a later reply says otherwise
      * @param rooms at the endpoints that need a limit
+     * @param peers the URLs of the workers that are polling, if they have changed
      */
     @JsonIgnoreProperties("commitsPerSecond")
     record Assignments(
@@ -123,9 +134,19 @@ public sealed interface Message {
 
             boolean upkeepIsBehind,
             long standstillNanos,
-            @Nullable Map<String, Room> rooms) {
-        public Assignments with(Map<String, Room> known) {
-            return new Assignments(tasks, upkeepIsBehind, standstillNanos, known);
+            @Nullable Map<String, Room> rooms,
+            @Since(6) @Nullable List<String> peers) {
+        public Assignments(
+                List<Assignment> tasks,
+                boolean upkeepIsBehind,
+                long standstillNanos,
+                @Nullable Map<String, Room> rooms) {
+            this(tasks, upkeepIsBehind, standstillNanos, rooms, null);
+        }
+
+        /** @param level the one that all nodes can read */
+        public Assignments with(Map<String, Room> known, int level) {
+            return new Assignments(tasks, upkeepIsBehind, standstillNanos, known, level < 6 ? null : peers);
         }
     }
 

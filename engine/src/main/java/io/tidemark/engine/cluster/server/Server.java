@@ -477,11 +477,8 @@ public final class Server implements AutoCloseable {
             case Message.Poll poll ->
                 host.board()
                         .poll(poll, Machines.areOne(host.url(), poll.url()), queues.areTimed())
-                        .with(queues.rooms());
-            case Message.Stopping stopping -> {
-                host.board().noteStopping(stopping.worker());
-                yield true;
-            }
+                        .with(queues.rooms(), host.placement().membership().agreedLevel());
+            case Message.Stopping stopping -> host.board().noteStopping(stopping.worker());
             case Message.Report report -> {
                 Message.Report heard = MissingFileCheck.at(report, host.node().store());
                 host.board().report(OutputCheck.at(heard, host.board(), host.node()));

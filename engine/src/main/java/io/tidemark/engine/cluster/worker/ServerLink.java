@@ -26,6 +26,7 @@ final class ServerLink {
     private static final Duration CALL_TIMEOUT = TaskBoard.POLL_WAIT.multipliedBy(3);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
     private static final Duration LAST_CALL_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration BETWEEN_ANNOUNCEMENTS = Duration.ofMillis(100);
     private static final Duration SLOT_WAIT = Duration.ofMillis(20);
     private static final int REPORT_ATTEMPTS = 8;
 
@@ -74,10 +75,26 @@ final class ServerLink {
         return !listed;
     }
 
-    /** Returns whether the server has heard it. One of an earlier release refuses it, and counts no deaths anyway. */
+    /** Returns whether the server has heard it, and waits for a task. */
     boolean announceStop() {
         try {
             return new Message.Stopping(worker).send(node.transport(), url, LAST_CALL_TIMEOUT, Boolean.class);
+        } catch (TidemarkException unheard) {
+            return false;
+        }
+    }
+
+    /** Takes no more tasks, and returns when the server waits for none, or the time is up. Others then get what is left. */
+    boolean handOver(Duration longest) {
+        long startNanos = node.scheduler().nanoTime();
+        while (announceStop() && node.scheduler().since(startNanos).compareTo(longest) < 0 && hasTasks()) {
+            node.scheduler().sleep(BETWEEN_ANNOUNCEMENTS);
+        }
+        listed = false;
+        try {
+            Message.Poll.last(worker)
+                    .send(node.transport(), url, LAST_CALL_TIMEOUT, Message.Assignments.class);
+            return true;
         } catch (TidemarkException unheard) {
             return false;
         }
@@ -95,6 +112,9 @@ final class ServerLink {
         try {
             Message.Assignments reply = poll.send(node.transport(), url, CALL_TIMEOUT, Message.Assignments.class);
             lanes.heed(url, besideServer, reply);
+            if (reply.peers() != null) {
+                node.pieces().notePresent(reply.peers());
+            }
             for (Message.Assignment assignment : reply.tasks()) {
                 unreported.add(assignment.id());
                 lanes.start(assignment.lane(), () -> runAndReport(assignment));

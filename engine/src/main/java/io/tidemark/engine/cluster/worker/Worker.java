@@ -22,6 +22,9 @@ public final class Worker implements AutoCloseable {
     /** Nobody tells a worker that a build has ended. One that only paused reads its pieces from the store. */
     private static final Duration PIECE_IDLE_TIME = Duration.ofMinutes(1);
 
+    /** Docker, and {@code cluster down}, kill a process 10 s after SIGTERM. */
+    private static final Duration LONGEST_HAND_OVER = Duration.ofSeconds(7);
+
     private final NodeContext node;
     private final String name;
     private final int slots;
@@ -29,6 +32,7 @@ public final class Worker implements AutoCloseable {
     private final Lanes lanes;
     private final AtomicInteger busySlots = new AtomicInteger();
     private final Map<String, ServerLink> links = new ConcurrentSkipListMap<>();
+    private volatile boolean stopping;
 
     public Worker(NodeContext node, String name, int slots) {
         this(node, name, slots, node.scheduler(), UnaryOperator.identity());
@@ -48,7 +52,7 @@ public final class Worker implements AutoCloseable {
 
     public void start() {
         long startNanos = node.scheduler().nanoTime();
-        lifetime.repeat("Finding servers", EMPTY_DIRECTORY_INTERVAL, () -> {
+        lifetime.repeatWhile(() -> !stopping, "Finding servers", EMPTY_DIRECTORY_INTERVAL, () -> {
             findServers();
             // Servers that start together with this worker should not wait a whole interval for it.
             Duration age = node.scheduler().since(startNanos);
@@ -66,6 +70,13 @@ public final class Worker implements AutoCloseable {
     /** Answers another worker. */
     public byte[] handle(byte[] message) {
         return PieceExchange.answer(lanes.contextOf(Lane.BUILD), message);
+    }
+
+    /** Ends the tasks that it can end soon, and gives the others back. It goes on serving its pieces until it is closed. */
+    public void handOver() {
+        stopping = true;
+        List<ServerLink> all = List.copyOf(links.values());
+        node.scheduler().map(all, all.size(), link -> link.handOver(LONGEST_HAND_OVER));
     }
 
     @Override

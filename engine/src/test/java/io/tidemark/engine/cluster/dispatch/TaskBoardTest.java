@@ -2,6 +2,7 @@ package io.tidemark.engine.cluster.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Collectors;
 import io.tidemark.engine.cleanup.ListUnnamed;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
@@ -115,6 +116,83 @@ class TaskBoardTest {
         pass(Duration.ofSeconds(5));
         finish("other", poll("other"));
         assertThat(result.join().get(Integer.class)).isEqualTo(7);
+    }
+
+    @Test
+    void anOverdueWorkersTaskGoesToAnIdleSlotAtOnceAndItsOwnResultStillCounts() {
+        CompletableFuture<Result> result = board.submit(TASK, new TaskGroup(Lane.BUILD));
+        List<Message.Assignment> first = poll("paused");
+        clock.pass(Duration.ofMillis(1100));
+        assertThat(poll("other")).isEmpty();
+        board.review();
+
+        assertThat(poll("other")).hasSize(1);
+        finish("paused", first);
+        assertThat(result).isDone();
+    }
+
+    @Test
+    void aFalseAlarmCostsNothingWhileOtherTasksWait() {
+        submit(Lane.BUILD, 25);
+        List.of("paused", "other").forEach(this::poll);
+        pass(Duration.ofSeconds(2));
+
+        assertThat(board.queued(Lane.BUILD)).isEqualTo(5);
+    }
+
+    @Test
+    void workersOfABuildLearnWhichPeersAreThere() {
+        board.poll(new Message.Poll("idle", sequence++, 1, Set.of(), "http://idle:1"));
+        submit(Lane.BUILD, 1);
+        Message.Assignments first = board.poll(new Message.Poll("busy", sequence++, 1, Set.of(), "http://busy:1"));
+        Supplier<Message.Assignments> again = () -> board.poll(new Message.Poll(
+                "busy", sequence++, 1, Set.of(first.tasks().getFirst().id()), "http://busy:1"));
+        assertThat(first.peers()).containsExactly("http://idle:1", "http://busy:1");
+        assertThat(first.with(Map.of(), 5).peers()).isNull();
+        assertThat(again.get().peers()).isNull();
+
+        pass(Duration.ofMillis(1100));
+
+        assertThat(again.get().peers()).containsExactly("http://busy:1");
+    }
+
+    @Test
+    void aStoppingWorkerEndsItsTasksGetsNoMoreAndGivesBackTheRest() {
+        submit(Lane.BUILD, 11);
+        List<Message.Assignment> tasks = poll("spot");
+        assertThat(board.noteStopping("spot")).isTrue();
+        assertThat(board.workers()).isEmpty();
+
+        finish("spot", tasks.subList(0, 7));
+        Set<Long> left = Set.of(tasks.get(7).id(), tasks.get(8).id(), tasks.get(9).id());
+        assertThat(board.poll(new Message.Poll("spot", sequence++, 10, left, null)).tasks())
+                .isEmpty();
+        board.poll(Message.Poll.last("spot"));
+
+        assertThat(board.noteStopping("spot")).isFalse();
+        assertThat(board.queued(Lane.BUILD)).isEqualTo(4);
+    }
+
+    @Test
+    void whenMostTasksAreSlowFewAreCopied() {
+        TaskGroup group = new TaskGroup(Lane.BUILD);
+        IntStream.range(0, 100).forEach(_ -> board.submit(TASK, group));
+        Map<String, List<Message.Assignment>> given = new TreeMap<>();
+        IntStream.range(0, 10).forEach(i -> given.put("worker-" + i, poll("worker-" + i)));
+        finish("worker-0", given.remove("worker-0"));
+
+        for (int second = 0; second < 10; second++) {
+            clock.pass(Duration.ofSeconds(1));
+            given.forEach((worker, tasks) -> board.poll(new Message.Poll(
+                    worker,
+                    sequence++,
+                    10,
+                    tasks.stream().map(Message.Assignment::id).collect(Collectors.toSet()),
+                    null)));
+            board.review();
+        }
+
+        assertThat(board.queued(Lane.BUILD)).isEqualTo(100 / 8);
     }
 
     @Test
