@@ -27,8 +27,9 @@ final class SpotCommand extends ScenarioCommand {
     @Option(
             names = "--loss",
             split = ",",
-            description = "half (fall silent at a random moment), kills (SIGKILL, one after another) or stops (SIGTERM)."
-                    + " Default: half,kills.")
+            description =
+                    "half (fall silent at a random moment), kills (SIGKILL, one after another) or stops (SIGTERM)."
+                            + " Default: half,kills.")
     List<WorkerLoss.Kind> losses = List.of(WorkerLoss.Kind.HALF, WorkerLoss.Kind.KILLS);
 
     @Option(names = "--every-seconds", description = "Between kills or stops. Default: ${DEFAULT-VALUE}.")

@@ -1,14 +1,14 @@
 package io.tidemark.engine;
 
+import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.KeyHash;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.List;
-import io.tidemark.core.Scheduler;
-import java.time.Duration;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,9 @@ package io.tidemark.node;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Settings;
+import io.tidemark.format.run.CopyShelf;
 import io.tidemark.format.run.IndexCopies;
+import io.tidemark.node.cache.CopyFolder;
 import io.tidemark.node.cache.DiskScratch;
 import io.tidemark.node.http.Security;
 import io.tidemark.node.roster.LevelOptions;
@@ -211,7 +213,11 @@ public final class NodeOptions {
             throw ErrorCode.INVALID.error("Invalid --index-copy-mib " + indexCopyMib + ": it cannot be negative");
         }
         DiskScratch disk = scratch();
-        return new IndexCopies(disk, indexCopyMib != null ? indexCopyMib << 20 : disk.freeBytes() / 2, scheduler);
+        CopyFolder lasting = dir == null ? null : new CopyFolder(dir.resolve("key-index"));
+        long bytes = indexCopyMib != null
+                ? indexCopyMib << 20
+                : (disk.freeBytes() + (lasting == null ? 0 : lasting.heldBytes())) / 2;
+        return IndexCopies.on(lasting == null ? CopyShelf.of(disk) : lasting, bytes, scheduler);
     }
 
     DiskScratch scratch() {

@@ -18,8 +18,8 @@ public record SpotScenario(
     record Figures(List<Build> builds) {}
 
     public Report run(Trial trial) {
-        WorkerLoss workers = new WorkerLoss(
-                trial.rig(), new Random(trial.workload().shape().seed()), every, replaceAfter);
+        WorkerLoss workers =
+                new WorkerLoss(trial.rig(), new Random(trial.workload().shape().seed()), every, replaceAfter);
         trial.startTraffic();
         List<Build> builds = new ArrayList<>();
         for (int repeat = 0; repeat < repeats; repeat++) {

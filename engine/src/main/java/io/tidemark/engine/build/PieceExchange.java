@@ -1,14 +1,11 @@
 package io.tidemark.engine.build;
 
-import io.tidemark.format.run.KeptPieces;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.HashMap;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.Groups;
+import io.tidemark.format.run.KeptPieces;
 import io.tidemark.format.run.Prefetch;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.OwnObject;
@@ -17,9 +14,11 @@ import io.tidemark.store.wrapper.ForwardingStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
@@ -122,8 +121,8 @@ public final class PieceExchange {
             Map<String, List<Read>> byWorker = new TreeMap<>();
             for (Read read : reads) {
                 workerFor(read.slice(), standIns)
-                        .ifPresent(worker ->
-                                byWorker.computeIfAbsent(worker, _ -> new ArrayList<>()).add(read));
+                        .ifPresent(worker -> byWorker.computeIfAbsent(worker, _ -> new ArrayList<>())
+                                .add(read));
             }
             List<Map.Entry<String, List<Read>>> requests = new ArrayList<>();
             byWorker.forEach(
@@ -136,9 +135,8 @@ public final class PieceExchange {
                     .map(
                             requests,
                             PARALLEL_REQUESTS,
-                            request -> fetch(request.getKey(), request.getValue())
-                                    ? List.<Read>of()
-                                    : request.getValue())
+                            request ->
+                                    fetch(request.getKey(), request.getValue()) ? List.<Read>of() : request.getValue())
                     .stream()
                     .flatMap(List::stream)
                     .toList();

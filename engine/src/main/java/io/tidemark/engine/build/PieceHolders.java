@@ -6,7 +6,6 @@ import io.tidemark.timeline.state.Segment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 

@@ -6,6 +6,7 @@ import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.cleanup.Checkpoints;
 import io.tidemark.engine.cleanup.Cleanup;
+import io.tidemark.engine.cleanup.CopyErasure;
 import io.tidemark.engine.compaction.Compaction;
 import io.tidemark.engine.compaction.SmallFiles;
 import io.tidemark.engine.deletion.Deletions;
@@ -208,6 +209,7 @@ public final class TableJobs {
         }
         if (effort == Effort.PURGE) {
             cleanup.eraseLeftovers(effort);
+            CopyErasure.onEveryWorker(term);
         }
     }
 

@@ -7,6 +7,7 @@ import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.HashRange;
 import io.tidemark.format.run.HashProbe;
 import io.tidemark.format.run.Search;
+import io.tidemark.format.run.ShardAddress;
 import io.tidemark.format.vector.DeleteLogWriter;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ final class IndexSearch {
     private final NodeContext node;
     private final WriteWindow window;
     private final HashRange kept;
+    private final boolean lent;
     private final DigestRows writes;
     private final HotKeys hot;
 
@@ -51,10 +53,11 @@ final class IndexSearch {
     private final AtomicReference<CompletableFuture<Boolean>> lastToLog =
             new AtomicReference<>(CompletableFuture.completedFuture(true));
 
-    IndexSearch(NodeContext node, WriteWindow window, HashRange kept, DigestRows writes, HotKeys hot) {
+    IndexSearch(NodeContext node, WriteWindow window, HashRange kept, boolean lent, DigestRows writes, HotKeys hot) {
         this.node = node;
         this.window = window;
         this.kept = kept;
+        this.lent = lent;
         this.writes = writes;
         this.hot = hot;
         this.firstWrites = starts(writes.size(), writes::endOfDigest);
@@ -147,10 +150,12 @@ final class IndexSearch {
     }
 
     private List<Step> plan(SettleRange.ProbedRun run, RunFiles files, Probes probes) {
-        return new HashProbe(node.store(), node.scheduler(), node.cache(), node.indexCopies())
-                .plan(probes.hashes().length == 0 ? List.of() : run.shards(), kept, probes.hashes()).stream()
-                        .map(step -> new Step(step, probes.numbers(), files))
-                        .toList();
+        HashProbe probe = new HashProbe(node.store(), node.scheduler(), node.cache(), node.indexCopies());
+        List<ShardAddress> shards = probes.hashes().length == 0 ? List.of() : run.shards();
+        return (lent
+                        ? probe.planWithoutCopying(shards, kept, probes.hashes(), _ -> {})
+                        : probe.plan(shards, kept, probes.hashes()))
+                .stream().map(step -> new Step(step, probes.numbers(), files)).toList();
     }
 
     /** Steps take turns, since the writer is not safe to share. */

@@ -7,12 +7,8 @@ import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Task;
-import io.tidemark.format.key.KeyHash;
 import io.tidemark.timeline.state.TableState;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,21 +16,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * Which worker keeps each range of a table's record-key index. Every sequencer works out the same from the same workers, and one
  * that comes or goes moves few ranges.
  */
 public final class RangeOwners {
-    /** A table of this many rows has one range, and one of n times as many has the root of n: 32 for 30 billion. */
-    private static final int TASKS_OF_ROWS_IN_A_RANGE = 8;
-
     private static final Duration SHUNNED_FOR = Duration.ofMinutes(1);
     private static final Duration HUNG_AFTER = Duration.ofMinutes(1);
     private static final Duration SHUNNED_FOR_HANGING = Duration.ofMinutes(10);
-
-    private record Choice(int range, String worker, long score) {}
 
     /** Each keeper has at most about this share of a task's rows to catch up on. */
     private static final int SHARE_OF_TASK_ROWS_UNSETTLED = 8;
@@ -47,6 +37,8 @@ public final class RangeOwners {
 
     /** It never falls within a term, as other ranges need other copies. */
     private volatile long keepersForIngest;
+
+    private volatile RangeAssignment last = new RangeAssignment(List.of(), Set.of());
 
     public RangeOwners(Term term) {
         this.term = term;
@@ -75,8 +67,21 @@ public final class RangeOwners {
                 state.tail().keyCount() * SHARE_OF_TASK_ROWS_UNSETTLED / taskRows,
                 keepersForIngest,
                 MOST_KEEPERS_FOR_INGEST);
-        double keepersForRows = Math.sqrt((double) state.files().live().rows() / taskRows / TASKS_OF_ROWS_IN_A_RANGE);
-        return assign(state.id(), Math.max(keepersForIngest, keepersForRows), sound.isEmpty() ? all : sound);
+        List<String> present = sound.isEmpty() ? all : sound;
+        List<String> restarting = term.board().restarting();
+        int ranges = RangeAssignment.count(
+                (double) state.files().live().rows() / taskRows,
+                keepersForIngest,
+                present.size() + restarting.size(),
+                last.workers().size());
+        RangeAssignment chosen = RangeAssignment.of(state.id(), ranges, present, restarting);
+        last = chosen;
+        return chosen.workers();
+    }
+
+    /** Whether the worker that was last {@linkplain #choose chosen} for the range has it only while its keeper restarts. */
+    public boolean isLent(int range) {
+        return last.lent().contains(range) && term.state().header().level() >= 6;
     }
 
     /** A keeper may hang while it goes on polling, so a task that takes very long also goes to any worker. */
@@ -122,29 +127,5 @@ public final class RangeOwners {
 
     private void shun(String keeper, Duration time) {
         shunnedUntilNanos.put(keeper, term.scheduler().nanoTime() + time.toNanos());
-    }
-
-    /** The number of ranges is a power of two. */
-    private static List<String> assign(String table, double useful, List<String> workers) {
-        double wanted = Math.min(workers.size(), useful);
-        int ranges = Integer.highestOneBit((int) Math.max(1, wanted * 4 / 3));
-        List<Choice> choices = IntStream.range(0, ranges)
-                .boxed()
-                .flatMap(range -> workers.stream()
-                        .map(worker -> new Choice(
-                                range, worker, KeyHash.of((table + range + worker).getBytes(StandardCharsets.UTF_8)))))
-                .sorted(Comparator.comparingLong(Choice::score))
-                .toList();
-        String[] keepers = new String[ranges];
-        for (int left = ranges; left > 0; ) {
-            Set<String> busy = new HashSet<>();
-            for (Choice choice : choices) {
-                if (keepers[choice.range()] == null && busy.add(choice.worker())) {
-                    keepers[choice.range()] = choice.worker();
-                    left--;
-                }
-            }
-        }
-        return List.of(keepers);
     }
 }

@@ -108,7 +108,8 @@ record RoundSteps(Term term, Job job, RangeOwners keepers, RoundPlan plan) {
                             writes.range(range),
                             sifted.range(range),
                             index.in(HashRange.share(range, ranges), withAllFiles),
-                            HotKeys.inTerm(job.output(), keepers.termName())),
+                            HotKeys.inTerm(job.output(), keepers.termName()),
+                            keepers.isLent(keeper)),
                     group,
                     choice.get(keeper));
             tasks.add(run.apply(false)

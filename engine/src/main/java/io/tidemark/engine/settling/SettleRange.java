@@ -3,6 +3,7 @@ package io.tidemark.engine.settling;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ReadCache;
+import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.task.Output;
@@ -24,9 +25,16 @@ import org.jspecify.annotations.Nullable;
  * through the record-key index. The index has only hashes, so its hits are logged in doubt, and no data file is read.
  *
  * @param kept holds the range. The same worker gets it in every round, and keeps that part of the index on its disk.
+ * @param lent that worker is restarting, so this one makes no copy
  */
 public record SettleRange(
-        WriteWindow window, HashRange kept, List<Slice> writes, List<Slice> sifted, List<ProbedRun> runs, Output output)
+        WriteWindow window,
+        HashRange kept,
+        List<Slice> writes,
+        List<Slice> sifted,
+        List<ProbedRun> runs,
+        Output output,
+        @Since(6) boolean lent)
         implements WritingTask<SettleRange.Done> {
     private static final int PARALLEL_READS = 16;
 
@@ -66,7 +74,7 @@ public record SettleRange(
                     .forEach(rows -> supersedeSifted(sorted, rows, deletes));
         }
         if (!runs.isEmpty()) {
-            new IndexSearch(node, window, kept, sorted, HotKeys.of(window.table(), output, node.cache()))
+            new IndexSearch(node, window, kept, lent, sorted, HotKeys.of(window.table(), output, node.cache()))
                     .find(runs, files, deletes);
         }
         return new Done(deletes.finish(), false);

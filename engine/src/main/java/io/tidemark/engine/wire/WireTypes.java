@@ -5,6 +5,7 @@ import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.build.IndexRows;
 import io.tidemark.engine.build.MergeClippings;
 import io.tidemark.engine.build.MergeRange;
+import io.tidemark.engine.cleanup.EraseCopies;
 import io.tidemark.engine.cleanup.ListUnnamed;
 import io.tidemark.engine.command.AbortIndex;
 import io.tidemark.engine.command.AddColumn;
@@ -91,6 +92,7 @@ public final class WireTypes implements Smile.Subtypes {
             FetchRows.class,
             MapPages.class,
             ListKeptRanges.class,
+            EraseCopies.class,
             ProbeHashes.class,
             ReadBounds.class);
 

@@ -3,7 +3,6 @@ package io.tidemark.engine.build;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.stream.IntStream;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
@@ -37,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -123,13 +123,16 @@ class PieceExchangeTest {
 
     @Test
     void allWorkersChooseTheSameStandInsAndSpreadThem() {
-        List<String> present = IntStream.range(0, 20).mapToObj(i -> "worker-" + i).toList();
+        List<String> present =
+                IntStream.range(0, 20).mapToObj(i -> "worker-" + i).toList();
         NodeContext other = worker("other", mergersStore, request -> request);
         keeper.pieces().notePresent(present);
         other.pieces().notePresent(present.reversed());
         List<String> gone = IntStream.range(0, 20).mapToObj(i -> "gone-" + i).toList();
 
-        assertThat(gone).allMatch(url -> keeper.pieces().standInFor(url).equals(other.pieces().standInFor(url)));
+        assertThat(gone)
+                .allMatch(url ->
+                        keeper.pieces().standInFor(url).equals(other.pieces().standInFor(url)));
         assertThat(gone.stream().map(keeper.pieces()::standInFor).distinct()).hasSizeGreaterThan(8);
     }
 
@@ -137,7 +140,8 @@ class PieceExchangeTest {
         Slice whole = piece.list().getFirst().slice();
         for (long at = 0; at < whole.length(); at += 3000) {
             Slice slice = whole.slice(at, Math.min(3000, whole.length() - at));
-            byte[] read = PieceExchange.merge(merger, Map.of(whole.location(), "keeper"), (from, _) -> from.read(slice));
+            byte[] read =
+                    PieceExchange.merge(merger, Map.of(whole.location(), "keeper"), (from, _) -> from.read(slice));
             assertThat(read).isEqualTo(store.read(slice));
         }
     }

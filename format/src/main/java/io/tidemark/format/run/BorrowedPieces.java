@@ -43,7 +43,8 @@ final class BorrowedPieces {
         this.store = store;
         this.cache = cache;
         this.budgetBytes = budgetBytes;
-        this.chunkBytes = (int) Math.min(MOST_CHUNK_BYTES, Math.max(LEAST_CHUNK_BYTES, Long.highestOneBit(budgetBytes / CHUNKS_IN_THE_BUDGET)));
+        this.chunkBytes = (int) Math.min(
+                MOST_CHUNK_BYTES, Math.max(LEAST_CHUNK_BYTES, Long.highestOneBit(budgetBytes / CHUNKS_IN_THE_BUDGET)));
         this.creditBytes = budgetBytes;
     }
 

@@ -123,7 +123,35 @@ public record HashProbe(ObjectStore store, Scheduler scheduler, ReadCache cache,
         return false;
     }
 
+    /** The directory has the checksum that the log records, and it has those of the blocks. */
+    private void checkInherited(Blocks stretch) {
+        Slice slice = stretch.slice();
+        Scratch.Kept inherited = copies.takeInherited(slice);
+        if (inherited == null) {
+            return;
+        }
+        boolean sound = false;
+        try {
+            byte[] bytes = new byte[(int) slice.length()];
+            inherited.read(0, bytes, bytes.length);
+            stretch.shard().chunkIn(stretch.from(), stretch.to(), bytes, 0);
+            HashPages pages = new HashPages(bytes, stretch.shard().directory(), stretch.from(), stretch.to());
+            copies.adopt(slice, new IndexCopies.Copy(pages, inherited));
+            sound = true;
+        } catch (IOException | DamagedObjectException | IndexOutOfBoundsException theStoreHasIt) {
+            // It is copied again.
+        } finally {
+            if (!sound) {
+                inherited.free();
+                copies.drop(slice);
+            }
+        }
+    }
+
     private void find(Blocks stretch, long[] hashes, Hits hits) {
+        if (!stretch.shard().inMemory()) {
+            checkInherited(stretch);
+        }
         if (findAtHand(stretch, hashes, hits)) {
             return;
         }

@@ -1,15 +1,14 @@
 package io.tidemark.format.run;
 
-import io.tidemark.core.Scheduler;
 import io.tidemark.core.Buffers;
 import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
+import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -87,7 +86,8 @@ public final class KeptPieces extends ForwardingStore {
 
     /** Tries to get those of the slices that it did not write, or has let go, from the store. */
     public void borrow(List<Slice> slices, Scheduler scheduler) {
-        borrowed.load(slices.stream().filter(slice -> ownPartsOf(slice).isEmpty()).toList(), scheduler);
+        borrowed.load(
+                slices.stream().filter(slice -> ownPartsOf(slice).isEmpty()).toList(), scheduler);
     }
 
     @Override

@@ -1,9 +1,9 @@
 package io.tidemark.format.run;
 
-import java.io.IOException;
 import io.tidemark.core.Buffers;
 import io.tidemark.core.Heap;
 import io.tidemark.store.Slice;
+import java.io.IOException;
 import java.lang.ref.Cleaner;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

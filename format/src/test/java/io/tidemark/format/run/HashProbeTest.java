@@ -7,14 +7,18 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.key.HashRange;
 import io.tidemark.format.key.KeyHash;
+import io.tidemark.store.MemoryStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.RequestKind;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -42,6 +46,7 @@ class HashProbeTest {
     private final CountingStore counted = new CountingStore(FIXTURE.store);
     private final ReadCache cache = new ReadCache(scheduler, 1 << 24);
     private final List<byte[]> disk = new ArrayList<>();
+    private final Map<Slice, byte[]> shelved = new ConcurrentHashMap<>();
     private final Scratch scratch = bytes -> {
         disk.add(bytes);
         return Scratch.IN_HEAP.keep(bytes);
@@ -101,6 +106,71 @@ class HashProbeTest {
         check(copies, KEPT, 991);
 
         assertThat(disk).hasSize(2 * made);
+    }
+
+    @Test
+    void theCopiesOfAnEarlierProcessSpareTheStore() {
+        check(restart(), KEPT, 997);
+        long requests = counted.count(RequestKind.READ).requests();
+
+        check(restart(), KEPT, 991);
+
+        assertThat(counted.count(RequestKind.READ).requests()).isEqualTo(requests);
+    }
+
+    @Test
+    void aCopyThatChangedBetweenTwoProcessesIsNotUsed() {
+        check(restart(), KEPT, 997);
+        shelved.values().forEach(bytes -> Arrays.fill(bytes, (byte) 0));
+
+        check(restart(), KEPT, 991);
+
+        assertThat(shelved.values()).isNotEmpty().noneMatch(bytes -> Arrays.equals(bytes, new byte[bytes.length]));
+    }
+
+    @Test
+    void copiesOfShardsThatWereDeletedMeanwhileAreErased() {
+        check(restart(), KEPT, 997);
+        IndexCopies copies = restart();
+        copies.eraseDeletedIfUnused(counted);
+        assertThat(shelved).isNotEmpty();
+
+        copies.eraseDeletedIfUnused(new MemoryStore());
+
+        assertThat(shelved).isEmpty();
+        assertThat(copies.usedBytes()).isZero();
+    }
+
+    private IndexCopies restart() {
+        return IndexCopies.on(
+                new CopyShelf() {
+                    @Override
+                    public Scratch.Kept keep(Slice stretch, byte[] bytes) {
+                        shelved.put(stretch, bytes);
+                        return new Shelved(shelved, stretch);
+                    }
+
+                    @Override
+                    public Map<Slice, Scratch.Kept> inherit() {
+                        return shelved.keySet().stream()
+                                .collect(
+                                        Collectors.toMap(stretch -> stretch, stretch -> new Shelved(shelved, stretch)));
+                    }
+                },
+                1 << 30,
+                scheduler);
+    }
+
+    private record Shelved(Map<Slice, byte[]> shelf, Slice stretch) implements Scratch.Kept {
+        @Override
+        public void read(int offset, byte[] target, int targetOffset, int length) {
+            System.arraycopy(shelf.get(stretch), offset, target, targetOffset, length);
+        }
+
+        @Override
+        public void free() {
+            shelf.remove(stretch);
+        }
     }
 
     @Test

@@ -6,6 +6,27 @@ import java.util.List;
 final class ScriptedMutations {
     static final List<Mutation> ALL = List.of(
             new Mutation(
+                            "inherited-copy",
+                            "A copy from an earlier process is checked against the recorded checksums",
+                            "Believe the disk",
+                            new Edit(
+                                    "HashProbe",
+                                    "stretch.shard().chunkIn(stretch.from(), stretch.to(), bytes, 0);",
+                                    ""))
+                    .shownBy("HashProbeTest#aCopyThatChangedBetween*"),
+            new Mutation(
+                            "missed-purge",
+                            "A worker that starts erases its copies of deleted shards",
+                            "Take inherited copies for used ones",
+                            new Edit("IndexCopies", "use.inherited == null &&", ""))
+                    .shownBy("HashProbeTest#copiesOfShardsThatWereDeleted*"),
+            new Mutation(
+                            "borrow-pieces",
+                            "A stand-in reads nothing but runs for other workers",
+                            "Read any object",
+                            new Edit("BorrowedPieces", "PIECE.matcher(slice.location()).matches()", "true"))
+                    .shownBy("PieceExchangeTest#aKeeperServesNothing*"),
+            new Mutation(
                             "slot-claim",
                             "A slot is acknowledged only if its store has its claim",
                             "Believe the put",

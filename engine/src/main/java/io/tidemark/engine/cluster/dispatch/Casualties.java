@@ -81,13 +81,7 @@ final class Casualties {
     }
 
     private static boolean hasDiedUnder(Ticket ticket, WorkerState seat) {
-        return ticket.deadWorkers.stream().map(Casualties::nodeOf).anyMatch(nodeOf(seat.worker)::equals);
-    }
-
-    /** Each start of a node adds another suffix to its name. */
-    private static String nodeOf(String worker) {
-        int suffix = worker.lastIndexOf('#');
-        return suffix < 0 ? worker : worker.substring(0, suffix);
+        return ticket.deadWorkers.stream().map(WorkerNames::nodeOf).anyMatch(WorkerNames.nodeOf(seat.worker)::equals);
     }
 
     private static String describe(Ticket ticket) {

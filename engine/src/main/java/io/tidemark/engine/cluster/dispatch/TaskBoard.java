@@ -36,6 +36,7 @@ public final class TaskBoard implements StoreQueues.Workers {
 
     private static final Logger LOG = LoggerFactory.getLogger(TaskBoard.class);
     private static final long SILENCE_NANOS = Duration.ofSeconds(4).toNanos();
+    private static final long RESTART_NANOS = Duration.ofMinutes(1).toNanos();
     private static final long REST_AFTER_FAILURE_NANOS = Duration.ofMillis(500).toNanos();
     private static final Result WORKER_GONE =
             Result.of(new Failure(ErrorCode.UNAVAILABLE, "The task's worker has left, or is set aside", null));
@@ -49,6 +50,7 @@ public final class TaskBoard implements StoreQueues.Workers {
     private final WritesInFlight writes;
     private final OpenSeats open = new OpenSeats();
     private final Casualties casualties = new Casualties();
+    private final Map<String, Long> stoppedNanos = new TreeMap<>();
 
     private @Nullable OwnDeaths ownDeaths;
     private long nextLeaseId;
@@ -202,6 +204,9 @@ public final class TaskBoard implements StoreQueues.Workers {
 
     private WorkerState newSeat(Message.Poll first) {
         casualties.lives(first.worker());
+        if (!first.isLast()) {
+            stoppedNanos.remove(WorkerNames.nodeOf(first.worker()));
+        }
         byName = null;
         peersMayDiffer = true;
         return new WorkerState(first.worker(), open.placeFor(first.url()), scheduler.nanoTime());
@@ -238,8 +243,10 @@ public final class TaskBoard implements StoreQueues.Workers {
             return false;
         }
         seat.wasStopped = true;
+        stoppedNanos.put(WorkerNames.nodeOf(worker), scheduler.nanoTime());
         byName = null;
-        return seat.leases.values().stream().anyMatch(lease -> !lease.ticket().result.isDone());
+        return seat.leases.values().stream()
+                .anyMatch(lease -> !lease.ticket().result.isDone());
     }
 
     public void report(Message.Report report) {
@@ -312,14 +319,15 @@ public final class TaskBoard implements StoreQueues.Workers {
                 stranded.addAll(seat.reserved);
                 seat.reserved.clear();
             }
-                seat.leases.values().stream()
-                        .filter(lease -> lease.ticket().succeeded)
-                        .forEach(lease -> seat.standing.outrun(lease.startNanos(), now));
+            seat.leases.values().stream()
+                    .filter(lease -> lease.ticket().succeeded)
+                    .forEach(lease -> seat.standing.outrun(lease.startNanos(), now));
         }
         if (seats.size() > 1) {
             SpareCopies.queue(seats.values(), shares, now);
         }
         seats.values().removeIf(seat -> now - seat.heardNanos > SILENCE_NANOS);
+        stoppedNanos.values().removeIf(stopped -> now - stopped > RESTART_NANOS);
         shares.slots = seats.values().stream().mapToInt(seat -> seat.slots).sum();
         mostSlots = seats.values().stream().mapToInt(seat -> seat.mostSlots).sum();
         byName = null;
@@ -335,6 +343,11 @@ public final class TaskBoard implements StoreQueues.Workers {
                 .filter(seat -> seat.takesTasks(scheduler.nanoTime()))
                 .map(seat -> seat.worker)
                 .toList();
+    }
+
+    /** The nodes that were asked to stop a short while ago, and may come back with their disks. */
+    public synchronized List<String> restarting() {
+        return List.copyOf(stoppedNanos.keySet());
     }
 
     /** The {@link #workers} in the same order on every server. It may be as old as the last review. */

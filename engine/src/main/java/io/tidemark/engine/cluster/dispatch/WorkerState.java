@@ -1,11 +1,11 @@
 package io.tidemark.engine.cluster.dispatch;
 
-import java.util.List;
 import io.tidemark.engine.task.Lane;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

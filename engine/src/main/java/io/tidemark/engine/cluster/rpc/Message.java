@@ -1,9 +1,9 @@
 package io.tidemark.engine.cluster.rpc;
 
-import io.tidemark.core.Since;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.core.Since;
 import io.tidemark.engine.Transport;
 import io.tidemark.engine.isolation.Room;
 import io.tidemark.engine.task.Lane;

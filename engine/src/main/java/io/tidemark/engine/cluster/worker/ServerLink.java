@@ -92,8 +92,7 @@ final class ServerLink {
         }
         listed = false;
         try {
-            Message.Poll.last(worker)
-                    .send(node.transport(), url, LAST_CALL_TIMEOUT, Message.Assignments.class);
+            Message.Poll.last(worker).send(node.transport(), url, LAST_CALL_TIMEOUT, Message.Assignments.class);
             return true;
         } catch (TidemarkException unheard) {
             return false;

@@ -60,7 +60,10 @@ public final class Worker implements AutoCloseable {
                 lifetime.pause(Collections.min(List.of(age.dividedBy(4), DIRECTORY_INTERVAL)));
             }
         });
-        lifetime.repeat("Forgetting copies of indexes", PIECE_IDLE_TIME, node.indexCopies()::forgetUnused);
+        lifetime.repeat("Forgetting copies of indexes", PIECE_IDLE_TIME, () -> {
+            node.indexCopies().forgetUnused();
+            node.indexCopies().eraseDeletedIfUnused(node.store());
+        });
         lifetime.repeat(
                 "Forgetting pieces",
                 PIECE_IDLE_TIME,

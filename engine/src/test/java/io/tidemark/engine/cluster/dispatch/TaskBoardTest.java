@@ -2,7 +2,6 @@ package io.tidemark.engine.cluster.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Collectors;
 import io.tidemark.engine.cleanup.ListUnnamed;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -164,8 +164,10 @@ class TaskBoardTest {
         assertThat(board.workers()).isEmpty();
 
         finish("spot", tasks.subList(0, 7));
-        Set<Long> left = Set.of(tasks.get(7).id(), tasks.get(8).id(), tasks.get(9).id());
-        assertThat(board.poll(new Message.Poll("spot", sequence++, 10, left, null)).tasks())
+        Set<Long> left =
+                Set.of(tasks.get(7).id(), tasks.get(8).id(), tasks.get(9).id());
+        assertThat(board.poll(new Message.Poll("spot", sequence++, 10, left, null))
+                        .tasks())
                 .isEmpty();
         board.poll(Message.Poll.last("spot"));
 

@@ -1,0 +1,21 @@
+package io.tidemark.engine.cleanup;
+
+import io.tidemark.core.Since;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.task.Task;
+import io.tidemark.format.part.TablePaths;
+
+/** Has a worker erase its copies of a table's deleted runs. One that misses this does so by itself, when it starts and each minute. */
+@Since(6)
+public record EraseCopies(TablePaths table) implements Task<Boolean> {
+    @Override
+    public Boolean run(NodeContext node) {
+        node.indexCopies().eraseDeleted(node.store(), table.root());
+        return true;
+    }
+
+    @Override
+    public Class<Boolean> resultType() {
+        return Boolean.class;
+    }
+}

@@ -1,0 +1,11 @@
+package io.tidemark.engine.cluster.dispatch;
+
+/** Each start of a node adds another suffix to its name. */
+public final class WorkerNames {
+    private WorkerNames() {}
+
+    public static String nodeOf(String worker) {
+        int suffix = worker.lastIndexOf('#');
+        return suffix < 0 ? worker : worker.substring(0, suffix);
+    }
+}
