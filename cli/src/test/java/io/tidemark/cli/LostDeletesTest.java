@@ -52,11 +52,9 @@ class LostDeletesTest {
     }
 
     @Test
-    void aReaderHasTheKeysOfAnUpsertedFileMadeAgain() throws IOException {
+    void aReaderTakesTheLostKeysOfAnUpsertedFileFromIt() throws IOException {
         site.shell.ok("import t " + site.put("more/upsert.parquet", 1, 5) + " --upsert");
         lose(".keys");
-
-        site.shell.fails(1, "scan t", ".keys");
 
         assertThat(site.ids("scan t")).isEqualTo(allBut());
     }

@@ -5,6 +5,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The highest instant that this client was given for one table. It shows a loss of commits that has left no trace in the stores or
@@ -53,6 +54,8 @@ final class GivenInstants {
 
     private final Supplier<JsonNode> describe;
     private volatile Memory current = new Memory("");
+    /** The instant at which the table was last identified, or 0 if it must be read again. */
+    private long sighted;
 
     /** @param describe asks a server for the table of this name */
     GivenInstants(Supplier<JsonNode> describe) {
@@ -60,10 +63,23 @@ final class GivenInstants {
     }
 
     /** Instants count from now on, since another table may have had the name before. */
-    synchronized void identify(String tableId) {
+    synchronized void identify(String tableId, long instant) {
+        sighted = instant;
         if (!current.tableId().equals(tableId)) {
             current = new Memory(tableId);
         }
+    }
+
+    /** The table as this client last saw it, if that will do for a commit. */
+    synchronized LastSeen.@Nullable Sight lastSight() {
+        return sighted == 0
+                ? null
+                : new LastSeen.Sight(
+                        current.tableId(), Math.max(sighted, current.highest().get()));
+    }
+
+    synchronized void forgetSight() {
+        sighted = 0;
     }
 
     /** Throws {@code damaged} from the finding of a loss until the store is restored or the table replaced. */
@@ -95,6 +111,7 @@ final class GivenInstants {
             return true;
         }
         current = new Memory(id);
+        forgetSight();
         return false;
     }
 

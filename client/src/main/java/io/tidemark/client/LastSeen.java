@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.client.http.Call;
 import io.tidemark.format.part.TableSpec;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,12 @@ final class LastSeen implements Supplier<Map<String, String>> {
         }
     }
 
+    record Sight(String id, long instant) {}
+
     private final Table table;
     private final Subject subject;
-    private @Nullable TableSpec first;
+    private @Nullable Sight first;
+    private boolean remembers;
     private boolean attempted;
 
     LastSeen(Table table, Subject subject) {
@@ -36,9 +40,16 @@ final class LastSeen implements Supplier<Map<String, String>> {
         this.subject = subject;
     }
 
+    /** For a commit, whose first attempt then needs no read. An early instant can only make a server stricter. */
+    LastSeen(Table table, Sight earlier) {
+        this(table, Subject.TABLE);
+        this.first = earlier;
+        this.remembers = true;
+    }
+
     @Override
     public Map<String, String> get() {
-        TableSpec now = table.spec();
+        Sight now = remembers && !attempted ? Objects.requireNonNull(first) : look();
         if (first == null) {
             first = now;
         }
@@ -53,6 +64,11 @@ final class LastSeen implements Supplier<Map<String, String>> {
         return repeat
                 ? Map.of(Call.SEEN, seen, Call.FIRST_SEEN, first.id() + ":" + first.instant())
                 : Map.of(Call.SEEN, seen);
+    }
+
+    private Sight look() {
+        TableSpec spec = table.spec();
+        return new Sight(spec.id(), spec.instant());
     }
 
     /** Whether the call found what it is about, and so got as far as an attempt. */

@@ -58,7 +58,7 @@ public final class Table {
 
     public TableInfo info() {
         TableInfo info = Json.as(TableInfo.class, servers.json(Call.get(path)));
-        given.identify(info.id());
+        given.identify(info.id(), info.instant());
         return info;
     }
 
@@ -116,7 +116,7 @@ public final class Table {
             return outcome(requestId, commit);
         } catch (TidemarkException e) {
             // The header costs a read, which only parts that were rejected before need.
-            if (e.code() == ErrorCode.INVALID && String.valueOf(e.getMessage()).contains(Call.SEEN)) {
+            if (faultsWhatWasSeen(e)) {
                 return outcome(requestId, commit.seeing(new LastSeen(this, LastSeen.Subject.TABLE)));
             }
             throw e;
@@ -287,7 +287,7 @@ public final class Table {
 
     TableSpec spec() {
         TableSpec spec = Json.as(TableSpec.class, servers.json(Call.get(path + "/spec")));
-        given.identify(spec.id());
+        given.identify(spec.id(), spec.instant());
         return spec;
     }
 
@@ -316,8 +316,23 @@ public final class Table {
 
     /** A part names its table, and a file does not. */
     private CommitOutcome commitFiles(String requestId, ObjectNode body) {
-        return outcome(
-                requestId, commitCall(requestId, body).asLengthy().seeing(new LastSeen(this, LastSeen.Subject.TABLE)));
+        Call commit = commitCall(requestId, body).asLengthy();
+        LastSeen.Sight earlier = given.lastSight();
+        if (earlier != null) {
+            try {
+                return outcome(requestId, commit.seeing(new LastSeen(this, earlier)));
+            } catch (TidemarkException e) {
+                // Such an attempt has changed nothing, and what it remembered may be of an earlier table of the name.
+                if (e.code() != ErrorCode.NOT_FOUND && !faultsWhatWasSeen(e)) {
+                    throw e;
+                }
+            }
+        }
+        return outcome(requestId, commit.seeing(new LastSeen(this, LastSeen.Subject.TABLE)));
+    }
+
+    private static boolean faultsWhatWasSeen(TidemarkException e) {
+        return e.code() == ErrorCode.INVALID && String.valueOf(e.getMessage()).contains(Call.SEEN);
     }
 
     private Call commitCall(String requestId, ObjectNode body) {
@@ -345,6 +360,8 @@ public final class Table {
                             instant.asLong(), reply.path("repeated").asBoolean())
                     : new CommitOutcome.Unknown(requestId, "The reply has no instant.");
         } catch (TidemarkException e) {
+            // A new try must have seen the record of this one's rejection.
+            given.forgetSight();
             return switch (e.code()) {
                 case REFUSED -> new CommitOutcome.Refused(e.getMessage());
                 case EXPIRED -> new CommitOutcome.Expired(e.getMessage());

@@ -23,6 +23,7 @@ import io.tidemark.iceberg.write.Sender;
 import io.tidemark.iceberg.write.TableCommitter;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.io.ByteArrayOutputStream;
@@ -34,6 +35,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.MetadataUpdateParser;
@@ -47,64 +49,111 @@ import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.JsonUtil;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The round trips in turn of each kind of commit. */
+/** The round trips in turn of each kind of commit, from its arrival at a server. */
 @SuppressWarnings("NullAway.Init")
+@ParameterizedClass
+@EnumSource(Turns.StoreKind.class)
 class CommitBudgetTest {
     private static final String FILE = Turns.LAKE + "rows.parquet";
+    private static final Commit OF_THE_FILE = new Commit("r", List.of(), List.of(FILE), true);
 
-    private final Turns turns = new Turns(Turns.StoreKind.AWS);
+    private final long slot;
+    private final Turns turns;
     private final ImportPolicy policy = Turns.IMPORTS;
-    private final ObjectStore objects = turns.objects();
+    private final ObjectStore objects;
     private NodeContext node;
     private Scheduler process;
     private ObjectStore store;
-    private long dataBytesRead;
+    private long freshRead;
 
+    CommitBudgetTest(Turns.StoreKind kind) {
+        this.slot = switch (kind) {
+            case AWS -> 2;
+            case SELF_HOSTED -> 3;
+            case FOLDER, MINIO -> 4;
+        };
+        this.turns = new Turns(kind);
+        this.objects = turns.objects();
+    }
+
+    /** Where an address can lead to another bucket, the claim is looked for before the parts are read. */
     @ParameterizedTest
     @ValueSource(ints = {0, 3})
-    void partsTakeTwoRoundTripsAfterTheirUpload(int quietSeconds) {
+    void partsAreReadOnceAndRecorded(int quietSeconds) {
         onATable(server -> {
             List<String> parts = List.of(part(server, PartKind.ROWS, 1L, "a"), part(server, PartKind.DELETES, 2L));
             process.sleep(Duration.ofSeconds(quietSeconds));
 
-            assertThat(roundTrips(() -> server.execute("t", new Commit("r", parts, List.of(), false))))
-                    .isEqualTo(2);
+            turns.count(() -> server.execute("t", new Commit("r", parts, List.of(), false)))
+                    .assertAtMost(slot + (store.capabilitiesOf("tables/").mayBeSwapped() ? 2 : 1));
         });
     }
 
-    @Test
-    void aNamedFileCostsItsFooterAndItsKeys() {
-        onATable(server -> {
-            TableState table = server.table("t");
-            long size = writeWideFile(table, FILE).size();
-            Commit commit = new Commit("r", List.of(), List.of(FILE), true);
-
-            long trips = roundTrips(() -> new NewPartitions(node, server, policy)
-                    .commit(table, commit, checked -> server.execute(table, checked)));
-
-            assertThat(trips).isLessThanOrEqualTo(5);
-            assertThat(dataBytesRead).isBetween(1L, size / 100);
-        });
-    }
-
-    /** Unless it is an upsert, it also reads its keys again, and the footer and keys of the table's one file. */
+    /** A large import leaves its receipts in an archive, which each later file is looked up in. */
     @ParameterizedTest
-    @CsvSource({"true, 12", "false, 15"})
-    void anIcebergAppendAlsoReadsItsManifestsAndCopiesItsFileWithinTheStore(boolean upserts, int mostTrips) {
+    @ValueSource(booleans = {false, true})
+    void aNamedFileCostsItsFooterItsKeysAndTheirPut(boolean afterALargeImport) {
+        turns.with(Settings.DEFAULT.with(Map.of("page_files", "2")));
+        onATable(server -> {
+            if (afterALargeImport) {
+                List<String> files = IntStream.range(0, 12)
+                        .mapToObj(i -> writeFile(server.table("t"), Turns.LAKE + i + ".parquet", 1)
+                                .location())
+                        .toList();
+                server.execute("t", new Commit("large", List.of(), files, true));
+                assertThat(server.table("t").ledger().runs()).isNotEmpty();
+            }
+            long size = writeWideFile(server.table("t"), FILE).size();
+
+            Turns.Count count = turns.count(() -> {
+                TableState known = server.tableInOwnTerm("t").orElseThrow();
+                assertThat(new NewPartitions(node, server, policy)
+                                .commitInOwnTerm(known, OF_THE_FILE, checked -> server.execute(known, checked)))
+                        .isPresent();
+            });
+
+            assertThat(dataBytesIn(count.assertAtMost(slot + 3))).isBetween(1L, size / 100);
+        });
+    }
+
+    /** The sequencer reads the footer again, and the other server has to find the log's end. */
+    @Test
+    void throughAnotherServerANamedFileAlsoCostsAFreshReadAndItsFooter() {
+        onATable(sequencer -> {
+            writeWideFile(sequencer.table("t"), FILE);
+            Turns.Node other = turns.startServer();
+            Server server = other.server();
+            turns.on(other.context(), () -> server.table("t"));
+
+            turns.count(() -> turns.on(other.context(), () -> {
+                        TableState table = server.table("t");
+                        return new NewPartitions(other.context(), server, policy)
+                                .commit(table, OF_THE_FILE, checked -> server.execute(table, checked));
+                    }))
+                    .assertAtMost(freshRead + slot + 4);
+        });
+    }
+
+    /** Unless it is an upsert, it also reads the footer and the keys of the table's one file. */
+    @ParameterizedTest
+    @CsvSource({"true, 5", "false, 6"})
+    void anIcebergAppendAlsoReadsItsManifestsAndCopiesItsFileWithinTheStore(boolean upserts, int mostBetween) {
         onATable(server -> {
             JsonNode append = appendTo(server.table("t"));
             Sender sender = new Sender(Caller.PRESENT, Cookies.of(Map.of()), true, upserts, false);
 
-            long trips = roundTrips(() -> new TableCommitter(node, server, policy).commit("t", append, sender));
+            Turns.Count count = turns.count(() -> new TableCommitter(node, server, policy).commit("t", append, sender));
 
-            assertThat(server.table("t").files().live().rows()).isEqualTo(9001);
-            assertThat(trips).isLessThanOrEqualTo(mostTrips);
-            assertThat(dataBytesRead)
-                    .isBetween(1L, server.table("t").files().live().bytes() / 100);
+            FileSet.Totals live = server.table("t").files().live();
+            assertThat(live.rows()).isEqualTo(9001);
+            assertThat(dataBytesIn(count.assertAtMost(Math.max(freshRead, 2) + mostBetween + slot)))
+                    .isBetween(1L, live.bytes() / 100);
         });
     }
 
@@ -139,19 +188,18 @@ class CommitBudgetTest {
                 server.createTable(new TableDefinition("t", Schemas.create(columns, List.of("id")), Retention.DEFAULT));
                 server.execute(
                         "t", new Commit("first", List.of(part(server, PartKind.ROWS, -1L, "a")), List.of(), false));
+                freshRead = turns.count(() -> server.table("t")).turns();
                 test.accept(server);
                 return true;
             });
         });
     }
 
-    private long roundTrips(Runnable commit) {
-        Turns.Count count = turns.count(commit);
-        dataBytesRead = count.requests().stream()
+    private static long dataBytesIn(Turns.Count count) {
+        return count.requests().stream()
                 .filter(request -> request.subject().endsWith(".parquet"))
                 .mapToLong(Turns.Request::bytes)
                 .sum();
-        return count.turns();
     }
 
     private String part(Server server, PartKind kind, Object... row) {
@@ -160,10 +208,14 @@ class CommitBudgetTest {
     }
 
     private ParquetSource writeWideFile(TableState table, String location) {
+        return writeFile(table, location, 9000);
+    }
+
+    private ParquetSource writeFile(TableState table, String location, int rows) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         ParquetWriter writer = new ParquetWriter(table.schema().columns(), bytes);
         byte[] noise = new byte[4096];
-        for (long id = 0; id < 9000; id++) {
+        for (long id = 0; id < rows; id++) {
             process.random().nextBytes(noise);
             writer.write(new Object[] {id, Base64.getEncoder().encodeToString(noise)});
         }

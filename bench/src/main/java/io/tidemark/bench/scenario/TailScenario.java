@@ -56,7 +56,7 @@ public final class TailScenario {
         this.scheduler = scheduler;
         this.commits = commits;
         ObjectStore store = new MemoryStore();
-        this.keySets = new KeySetReader(store, new ReadCache(scheduler, 1L << 30));
+        this.keySets = new KeySetReader(store, scheduler, new ReadCache(scheduler, 1L << 30));
         this.loader = new TailLoader(keySets, scheduler);
         this.parts = scheduler.map(
                 IntStream.range(0, commits).boxed().toList(),

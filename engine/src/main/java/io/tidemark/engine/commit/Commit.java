@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,8 @@ public record Commit(
         implements Command {
     /** Beside other commits, reading the keys of a large file may take a second. */
     private static final int MOST_LARGE_FILES = 64;
+
+    private static final int MOST_FILES_READ_UNJUDGED = 16;
 
     private static final long MOST_UPSERTED_ROWS = 50_000_000;
 
@@ -74,6 +77,11 @@ public record Commit(
 
     public Commit with(CommitCopies.Awaited since) {
         return new Commit(requestId, parts, files, upsert, catalog, imports, since);
+    }
+
+    /** It was prepared from what that term knew, so no other may record it. */
+    public Commit onlyInTermOf(TableState state) {
+        return with(new CommitCopies.Awaited(state.leader().epoch(), 0));
     }
 
     /** Whether a copy that was sent at that instant must not commit, since its client may have heard otherwise since. */
@@ -144,8 +152,16 @@ public record Commit(
                         && term.state().ledger().judge(idAlone).isEmpty())) {
             CommitLoader loader = new CommitLoader(leader, this);
             claim = loader.claim();
-            TableState judged = requireNew(term, claim);
-            CommitLoader.Loaded loaded = loader.load();
+            CompletableFuture<TableState> judging = beginToRequireNew(term, claim);
+            CommitLoader.Loaded loaded;
+            try {
+                loaded = loader.load();
+            } catch (TidemarkException unusable) {
+                // A file may be gone because it was committed long ago.
+                term.scheduler().await(judging);
+                throw unusable;
+            }
+            TableState judged = term.scheduler().await(judging);
             guard = loaded.guard();
             // Or else a load that takes longer than receipts stay in the state could never commit.
             if (term.state().ledger().hasStoredSince(judged.instant())) {
@@ -177,6 +193,16 @@ public record Commit(
                     .orElseThrow(
                             () -> ErrorCode.UNAVAILABLE.error("Cleanup overtook the commit. Repeat the request.", e));
         }
+    }
+
+    /** After a large import that takes a read of the archive, which a few files need not wait for. */
+    private static CompletableFuture<TableState> beginToRequireNew(Term term, Ledger.Claim claim) {
+        boolean beside = !term.state().ledger().runs().isEmpty()
+                && !claim.files().isEmpty()
+                && claim.files().size() <= MOST_FILES_READ_UNJUDGED;
+        return beside
+                ? term.scheduler().fork(() -> requireNew(term, claim))
+                : CompletableFuture.completedFuture(requireNew(term, claim));
     }
 
     /** Returns the state in which nothing of the claim was used up. */

@@ -170,10 +170,8 @@ final class CommitLoader {
      */
     private List<CompletableFuture<?>> checkClaims() {
         StoreHealth stores = node.store().health();
-        Stream<String> locations = Stream.concat(
-                tokens.stream().flatMap(PartToken::locations),
-                catalog == null ? Stream.empty() : catalog.sources().stream().map(ParquetSource::location));
-        Collection<String> ofEachStore = WholeObjects.oneOfEachStore(node.store(), locations);
+        Collection<String> ofEachStore =
+                WholeObjects.oneOfEachStore(node.store(), tokens.stream().flatMap(PartToken::locations));
         List<CompletableFuture<?>> claims = ofEachStore.stream()
                 .<CompletableFuture<?>>map(
                         location -> node.scheduler().start(() -> stores.requireClaimBeside(location)))

@@ -52,6 +52,9 @@ final class FileParts {
 
     private static final int PARALLEL_KEY_READS = 8;
 
+    /** Any reader can afford to read a smaller key set from its file again, if the store has dropped it. */
+    private static final int MOST_UNCHECKED_BYTES = 1 << 20;
+
     private final Leadership leader;
     private final Storage node;
     private final ParquetFiles parquet;
@@ -141,10 +144,16 @@ final class FileParts {
             node.store().put(copy, bytes);
             return copy;
         });
-        WholeObjects.flaw(node.store(), location, bytes.length).ifPresent(flaw -> {
-            throw ErrorCode.UNAVAILABLE.error("The store acknowledged a commit's keys, and " + flaw);
-        });
-        KeysRef stored = new KeysRef(new Slice(location, 0, bytes.length), keys.count());
+        KeysRef.Source standIn = null;
+        if (bytes.length <= MOST_UNCHECKED_BYTES
+                && leader.term().state().header().level() >= KeysRef.LEVEL_OF_SOURCES) {
+            standIn = new KeysRef.Source(source, table.schema().keyColumns());
+        } else {
+            WholeObjects.flaw(node.store(), location, bytes.length).ifPresent(flaw -> {
+                throw ErrorCode.UNAVAILABLE.error("The store acknowledged a commit's keys, and " + flaw);
+            });
+        }
+        KeysRef stored = new KeysRef(new Slice(location, 0, bytes.length), keys.count(), false, standIn);
         leader.hashes().keep(stored, bytes);
         leader.hashes().coming().add(table.id(), new ComingPart(new Part(null, stored, Map.of()), location, bytes));
         return stored;

@@ -2,6 +2,7 @@ package io.tidemark.engine.commit;
 
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.columns.InputProperties;
+import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyHash;
@@ -294,14 +295,13 @@ final class OpenFields {
             }
         };
         if (part.keys() instanceof KeysRef digests && digests.digested()) {
-            new KeySetReader(node.store(), node.cache())
-                    .forEachDigest(digests, 0, digests.count(), (position, hash, digest) -> {
-                        if (wanted.test(hash)) {
-                            visitor.visit(position, hash, digest);
-                        }
-                    });
+            Readers.of(node).keySets().forEachDigest(digests, 0, digests.count(), (position, hash, digest) -> {
+                if (wanted.test(hash)) {
+                    visitor.visit(position, hash, digest);
+                }
+            });
         } else if (part.keys() instanceof KeysRef keys && keys.count() > 0 && part.data() == null) {
-            new KeySetReader(node.store(), node.cache()).forEachKey(keys, 0, keys.count(), digesting);
+            Readers.of(node).keySets().forEachKey(keys, 0, keys.count(), digesting);
         } else if (part.data() instanceof ParquetSource file) {
             node.parquet().open(file).readKeys(table.schema().keyColumns(), batch -> {
                 batch.forEach(read[0], digesting);

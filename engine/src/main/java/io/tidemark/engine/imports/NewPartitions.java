@@ -64,6 +64,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
     private static final Logger LOG = LoggerFactory.getLogger(NewPartitions.class);
     private static final int PARALLEL_READS = 32;
     private static final int PARALLEL_FAR_READS = 256;
+    private static final int MOST_FILES_CHECKED_TWICE = 64;
     private static final int FILES_ASKED_FOR_A_UNIT = 32;
     private static final Duration LONGEST_WAIT_FOR_A_SEQUENCER = Duration.ofSeconds(2);
     private static final Duration PAUSE = Duration.ofMillis(50);
@@ -147,6 +148,37 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         });
     }
 
+    /**
+     * As {@link #commit}, from the state of {@link Server#tableInOwnTerm}. The slot's own check then stands in for a fresh read.
+     * Empty if the caller must make that read after all, and commit again.
+     */
+    public Optional<Taken> commitInOwnTerm(
+            TableState table, Commit commit, Function<ReportedCommit, ReportedCommit.Report> execute) {
+        if (commit.imports() || Committed.neverWritten(table) || commit.files().size() > MOST_FILES_CHECKED_TWICE) {
+            return Optional.empty();
+        }
+        Checked checked;
+        try {
+            checked = bindAny(table, commit, new FooterSteps(context, policy, table.name()));
+        } catch (TidemarkException e) {
+            if (e.code() == ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+            // The files may fit what a successor has made of the table.
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(new Taken(execute.apply(new ReportedCommit(checked.commit.onlyInTermOf(table))), false));
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.UNAVAILABLE
+                    || server.reader(table).source().known().leader().epoch()
+                            == table.leader().epoch()) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
     private static boolean isFirstWrite(TableState table, long instant) {
         return table.file(0) instanceof DataFile first && first.addedAt() == instant;
     }
@@ -182,15 +214,19 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
 
     private Checked check(TableState table, Commit commit, FooterSteps footers) {
         try {
-            return commit.files().isEmpty()
-                    ? new Checked(commit, KeyCheck.NOT_NEEDED)
-                    : during(table, commit).bind(table, commit, footers);
+            return bindAny(table, commit, footers);
         } catch (TidemarkException unusable) {
             if (unusable.code() == ErrorCode.UNAVAILABLE || server.rejectCommit(table, commit.requestId())) {
                 throw unusable;
             }
             return new Checked(commit, KeyCheck.NOT_NEEDED);
         }
+    }
+
+    private Checked bindAny(TableState table, Commit commit, FooterSteps footers) {
+        return commit.files().isEmpty()
+                ? new Checked(commit, KeyCheck.NOT_NEEDED)
+                : during(table, commit).bind(table, commit, footers);
     }
 
     private Checked bind(TableState table, Commit commit, FooterSteps footers) {

@@ -47,7 +47,7 @@ public record Readers(
                 new RunReader(store, scheduler, cache),
                 new VectorReader(store, cache),
                 new DeleteLogReader(store, scheduler, cache),
-                new KeySetReader(store, cache));
+                new KeySetReader(store, scheduler, cache));
     }
 
     /** Readers that see what the store holds now. Disk caches answer only {@code readParts}, which is not passed on. */

@@ -58,7 +58,7 @@ record LivenessObjects(TableState state) {
     }
 
     static void read(Readers readers, KeysRef keys) {
-        readers.keySets().hashes(keys);
-        readers.keySets().forEachKey(keys, 0, keys.count(), (_, _, _, _) -> {});
+        readers.keySets().hashes(keys.withoutSource());
+        readers.keySets().forEachKey(keys.withoutSource(), 0, keys.count(), (_, _, _, _) -> {});
     }
 }

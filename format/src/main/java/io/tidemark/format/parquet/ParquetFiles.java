@@ -449,6 +449,12 @@ public final class ParquetFiles {
         });
     }
 
+    /** Spares a read of the footer of a file that has the same bytes as an inspected one. */
+    public void noteCopy(ParquetSource original, ParquetSource copy) {
+        Footer footer = footer(original);
+        cache.put(footerKey(copy), footer, footer.sizeInBytes());
+    }
+
     /** Whether some Iceberg reader would misread an inspected file, and would not in a copy by our writer. */
     public boolean misleadsOthers(ParquetSource source) {
         if (source.binding().quirk() != null || source.binding().displaced()) {

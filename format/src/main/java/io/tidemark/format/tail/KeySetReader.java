@@ -11,6 +11,7 @@ import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyVisitor;
+import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.run.Search;
 import io.tidemark.store.ObjectStore;
@@ -21,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Reads the hashes of key sets, and the real keys at chosen positions. */
@@ -37,10 +39,14 @@ public final class KeySetReader {
 
     private record BlocksKey(Slice origin) implements CacheKey {}
 
+    private record RemadeKey(Slice origin) implements CacheKey {}
+
     private final ObjectStore store;
+    private final ParquetFiles parquet;
     private final ReadCache cache;
 
-    public KeySetReader(ObjectStore store, ReadCache cache) {
+    public KeySetReader(ObjectStore store, Scheduler scheduler, ReadCache cache) {
+        this.parquet = new ParquetFiles(store, scheduler, cache);
         this.store = store;
         this.cache = cache;
     }
@@ -147,10 +153,25 @@ public final class KeySetReader {
         });
     }
 
+    /** Of the copies that {@code read} gets, only the last has a source, and that one is read from it. */
     private static <T> T fromEither(KeysRef keys, Function<KeysRef, T> read) {
-        return Twins.either(
-                () -> read.apply(keys),
+        Supplier<T> stored = () -> Twins.either(
+                () -> read.apply(keys.withoutSource()),
                 () -> read.apply(new KeysRef(Twins.of(keys.slice()), keys.count(), keys.digested())));
+        return keys.source() == null ? stored.get() : Twins.either(stored, () -> read.apply(keys));
+    }
+
+    private byte[] remade(KeysRef keys, KeysRef.Source source) {
+        Supplier<byte[]> remake = () -> {
+            KeySetBuilder builder = new KeySetBuilder();
+            parquet.open(source.file()).readKeys(source.key(), builder::add);
+            return builder.finish();
+        };
+        byte[] bytes = cache.get(new RemadeKey(keys.slice()), remake, all -> all.length);
+        if (bytes.length != keys.slice().length()) {
+            throw new DamagedObjectException(keys.slice().location(), "its file gives keys of another length");
+        }
+        return bytes;
     }
 
     private static boolean joins(KeyBlocks blocks, int block, long from, long to) {
@@ -177,7 +198,9 @@ public final class KeySetReader {
         if (length > keys.slice().length() - offset) {
             throw tooShort(keys, keys.slice().location());
         }
-        return store.read(keys.slice().slice(offset, length));
+        return keys.source() == null
+                ? store.read(keys.slice().slice(offset, length))
+                : Arrays.copyOfRange(remade(keys, keys.source()), (int) offset, (int) (offset + length));
     }
 
     private static DamagedObjectException tooShort(KeysRef keys, String location) {

@@ -89,7 +89,7 @@ class PartFuzzTest {
     }
 
     private static List<Supplier<Object>> reads(MemoryStore store, Part part) {
-        KeySetReader keys = new KeySetReader(store, Fuzz.emptyCache());
+        KeySetReader keys = new KeySetReader(store, new SystemScheduler(), Fuzz.emptyCache());
         int rows = part.keys().count();
         List<Supplier<Object>> reads = new ArrayList<>();
         reads.add(() -> Arrays.stream(keys.hashes(part.keys())).boxed().toList());

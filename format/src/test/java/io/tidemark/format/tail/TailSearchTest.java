@@ -46,7 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TailSearchTest {
     private final SystemScheduler scheduler = new SystemScheduler();
     private final MemoryStore store = new MemoryStore();
-    private final KeySetReader keySets = new KeySetReader(store, new ReadCache(scheduler, 1 << 20));
+    private final KeySetReader keySets = new KeySetReader(store, scheduler, new ReadCache(scheduler, 1 << 20));
     private final TailLoader loader = new TailLoader(keySets, scheduler);
     private final List<PartKeys> parts = new ArrayList<>();
     private final Map<String, TreeSet<WriteOrder>> model = new HashMap<>();
@@ -156,7 +156,8 @@ class TailSearchTest {
         write(1, 0, List.of("committed"));
         write(2, 0, List.of("lost"));
         CountingStore counted = new CountingStore(store);
-        TailLoader expecting = new TailLoader(new KeySetReader(counted, new ReadCache(scheduler, 0)), scheduler);
+        TailLoader expecting =
+                new TailLoader(new KeySetReader(counted, scheduler, new ReadCache(scheduler, 0)), scheduler);
         parts.forEach(part -> expecting.expect(part.keys()));
         while (counted.count(RequestKind.READ).requests() < parts.size()) {
             Thread.yield();

@@ -20,6 +20,7 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.DoubledStore;
+import io.tidemark.store.wrapper.KeptRanges;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotIds;
@@ -49,24 +50,22 @@ final class Append {
     private static final List<String> WITH_DELETES = Arrays.asList(DataOperations.OVERWRITE, DataOperations.DELETE);
 
     /**
+     * @param files the data files as they will be committed
+     * @param leftOut the ids of the fields in which the copies have fillers
+     */
+    record Kept(List<ParquetSource> files, List<Integer> leftOut, List<String> usedUp) {}
+
+    /**
      * A commit but for its terms.
      *
-     * @param files the data files as they will be committed
+     * @param kept waits for the copies, so that the keys can be checked meanwhile
      * @param keys those of the originals, whose footers are at hand
-     * @param leftOut the ids of the fields in which the copies have fillers
      * @param partsAfter see {@link CatalogFiles}
      */
-    record Prepared(
-            String requestId,
-            List<ParquetSource> files,
-            OfferedKeys keys,
-            List<Integer> leftOut,
-            List<String> parts,
-            int partsAfter,
-            List<String> usedUp) {
+    record Prepared(String requestId, Supplier<Kept> kept, OfferedKeys keys, List<String> parts, int partsAfter) {
         /** It replaces the rows of its keys. */
         Commit upsert(TableHeader table, SnapshotTerms terms) {
-            return commit(catalog(table, terms).leavingOut(table, leftOut));
+            return commit(catalog(table, terms).leavingOut(table, kept.get().leftOut));
         }
 
         /** It is refused if one of its keys is written after that state. */
@@ -75,11 +74,11 @@ final class Append {
         }
 
         private CatalogFiles catalog(TableHeader table, SnapshotTerms terms) {
-            return new CatalogFiles(table.id(), files, null, terms, partsAfter, null);
+            return new CatalogFiles(table.id(), kept.get().files, null, terms, partsAfter, null);
         }
 
         private Commit commit(CatalogFiles catalog) {
-            return new Commit(requestId, parts, usedUp, true, catalog);
+            return new Commit(requestId, parts, kept.get().usedUp, true, catalog);
         }
     }
 
@@ -240,7 +239,8 @@ final class Append {
     }
 
     Prepared prepare(NodeContext node, TableHeader header, TableSpec table, ClientFiles files, Sender sender) {
-        NodeContext context = node.during(TakeIn.of(DoubledStore.ifDistant(node.store(), node.scheduler())));
+        NodeContext context =
+                node.during(TakeIn.of(new KeptRanges(DoubledStore.ifDistant(node.store(), node.scheduler()))));
         OwnCopies copies = new OwnCopies(context, header, sender.deletesAfter503());
         if (!files.deletes().isEmpty() && !table.schema().keyed()) {
             throw Updates.refuse("delete from a table that has no key", ONLY_APPENDS);
@@ -259,19 +259,23 @@ final class Append {
         // Beside the copies, so that reading the keys costs no round trip.
         CompletableFuture<List<String>> ordering = context.scheduler()
                 .fork(() -> table.schema().keyed() ? asInput(() -> deletes.after(sources)) : List.<String>of());
+        CompletableFuture<Kept> copying = context.scheduler().fork(() -> keep(copies, sources, files));
         List<String> before = asInput(deletes::before);
-        List<ParquetSource> kept = asInput(() -> copies.inPlaceOf(sources));
         List<String> after = context.scheduler().await(ordering);
         List<String> parts = Stream.concat(before.stream(), after.stream()).toList();
+        OfferedKeys keys = new OfferedKeys(context, table.schema().keyColumns(), sources);
+        return new Prepared(requestId(), () -> context.scheduler().await(copying), keys, parts, after.size());
+    }
+
+    private static Kept keep(OwnCopies copies, List<ParquetSource> sources, ClientFiles files) {
+        List<ParquetSource> kept = asInput(() -> copies.inPlaceOf(sources));
         Stream<String> copied = IntStream.range(0, sources.size())
                 .filter(i -> !kept.get(i).equals(sources.get(i)))
                 .mapToObj(i -> sources.get(i).location());
         // The commit uses them up, so that cleanup deletes them.
         List<String> usedUp = Stream.concat(copied, files.deletesInStore()).toList();
-        List<Integer> leftOut =
-                copies.filledIn(sources, kept).stream().map(Column::id).toList();
-        OfferedKeys keys = new OfferedKeys(context, table.schema().keyColumns(), sources);
-        return new Prepared(requestId(), kept, keys, leftOut, parts, after.size(), usedUp);
+        return new Kept(
+                kept, copies.filledIn(sources, kept).stream().map(Column::id).toList(), usedUp);
     }
 
     /** A flaw in a file that is only being offered is the client's mistake, not damage to the table. */

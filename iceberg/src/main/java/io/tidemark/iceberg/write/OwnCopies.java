@@ -87,7 +87,7 @@ record OwnCopies(Storage context, TableHeader table, boolean deletesAfter503) {
                 .filter(stored -> stored.size() == file.size())
                 .orElseThrow(
                         () -> ErrorCode.UNAVAILABLE.error("The store did not keep the copy of " + file.location()));
-        return new ParquetSource(
+        ParquetSource source = new ParquetSource(
                 location,
                 file.size(),
                 copy.etag(),
@@ -96,6 +96,8 @@ record OwnCopies(Storage context, TableHeader table, boolean deletesAfter503) {
                 file.rows(),
                 file.binding(),
                 file.digest());
+        context.parquet().noteCopy(file, source);
+        return source;
     }
 
     /** The end of its name, in characters that every store takes. */

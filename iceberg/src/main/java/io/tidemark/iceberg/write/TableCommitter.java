@@ -33,7 +33,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.SchemaParser;
@@ -109,8 +111,9 @@ public final class TableCommitter {
             if (request.requirements().stream().anyMatch(AssertTableDoesNotExist.class::isInstance)) {
                 header = createStaged(table, updates, sender);
             } else {
+                Function<TableHeader, ClientFiles> manifests = readingManifests(table, updates);
                 TableState state = server.table(table);
-                update(state, updates, request.requirements(), sender);
+                update(state, updates, request.requirements(), sender, manifests);
                 header = state.header();
             }
             return updates.snapshots.reversed().stream().findFirst().map(last -> new Appended(header, last));
@@ -157,7 +160,24 @@ public final class TableCommitter {
         return header;
     }
 
-    private void update(TableState state, Updates updates, List<UpdateRequirement> requirements, Sender sender) {
+    /** Begins to read them beside the fresh read, by the header that this server knows. */
+    private Function<TableHeader, ClientFiles> readingManifests(String table, Updates updates) {
+        Function<TableHeader, ClientFiles> read = header -> new Append(updates.snapshots)
+                .files(DoubledStore.ifDistant(context.store(), context.scheduler()), policy, header);
+        TableHeader known = server.knownTable(table).map(TableState::header).orElse(null);
+        if (known == null || updates.snapshots.isEmpty()) {
+            return read;
+        }
+        CompletableFuture<ClientFiles> early = context.scheduler().fork(() -> read.apply(known));
+        return header -> header.equals(known) ? context.scheduler().await(early) : read.apply(header);
+    }
+
+    private void update(
+            TableState state,
+            Updates updates,
+            List<UpdateRequirement> requirements,
+            Sender sender,
+            Function<TableHeader, ClientFiles> manifests) {
         // An append's branch is judged at the commit's own instant, and a repeated one is not judged again.
         Append append = updates.snapshots.isEmpty() ? null : new Append(updates.snapshots);
         if (append != null && append.committedIn(context, state)) {
@@ -186,8 +206,7 @@ public final class TableCommitter {
         }
         append.requireOneLine(requirements);
         try {
-            ClientFiles files =
-                    append.files(DoubledStore.ifDistant(context.store(), context.scheduler()), policy, state.header());
+            ClientFiles files = manifests.apply(state.header());
             append.requireCurrentRead(state, files, sender);
             SnapshotTerms terms = append.terms(state, files, sender);
             server.fileRoom().require(files.data());

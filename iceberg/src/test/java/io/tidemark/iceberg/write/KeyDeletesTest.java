@@ -59,7 +59,7 @@ class KeyDeletesTest {
             for (String part : new KeyDeletes(context, TABLE, files).before()) {
                 KeysRef keys = loader.load(TABLE, PartToken.parse(part)).keys();
                 assertThat(keys.count()).isLessThan(count / 4);
-                new KeySetReader(store, context.cache())
+                new KeySetReader(store, context.scheduler(), context.cache())
                         .forEachKey(
                                 keys,
                                 0,

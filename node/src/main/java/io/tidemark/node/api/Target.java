@@ -1,6 +1,7 @@
 package io.tidemark.node.api;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.BareRequests;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
@@ -56,7 +57,20 @@ record Target(
     }
 
     static Target of(Server server, Exchange exchange) {
-        TableState table = server.table(Paths.table(exchange));
+        return of(server, exchange, server.table(Paths.table(exchange)));
+    }
+
+    /** From {@link Server#tableInOwnTerm}. Only a fresh state can show that the headers are wrong. */
+    static Optional<Target> inOwnTerm(Server server, Exchange exchange) {
+        Optional<TableState> known = server.tableInOwnTerm(Paths.table(exchange));
+        try {
+            return known.map(table -> of(server, exchange, table));
+        } catch (TidemarkException perhapsAhead) {
+            return Optional.empty();
+        }
+    }
+
+    private static Target of(Server server, Exchange exchange, TableState table) {
         Long seen = exchange.header(HEADER)
                 .map(text -> instantIn(HEADER, text, table))
                 .orElse(null);

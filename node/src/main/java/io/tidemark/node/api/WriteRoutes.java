@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** Parts and commits. */
 record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess access, CommitLatencies latencies) {
@@ -150,7 +151,7 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
         String table = Paths.table(exchange);
         markIfSequencer(exchange);
         NewPartitions.Taken taken = Target.isNamedById(exchange)
-                ? commitTo(exchange, Target.of(server, exchange), commit)
+                ? commitAsSeen(exchange, commit)
                 : CurrentTable.call(server, table, () -> commitByName(exchange, commit));
         ReportedCommit.Report report = taken.report();
         if (commit.files().size() < FILES_OF_AN_IMPORT) {
@@ -180,9 +181,22 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
         return commitTo(exchange, target, commit);
     }
 
+    private NewPartitions.Taken commitAsSeen(Exchange exchange, Commit commit) {
+        return Target.inOwnTerm(server, exchange)
+                .flatMap(target -> writing(
+                        target,
+                        commit,
+                        () -> partitions(exchange).commitInOwnTerm(target.table(), commit, target::execute)))
+                .orElseGet(() -> commitTo(exchange, Target.of(server, exchange), commit));
+    }
+
     private NewPartitions.Taken commitTo(Exchange exchange, Target target, Commit commit) {
+        return writing(target, commit, () -> partitions(exchange).commit(target.table(), commit, target::execute));
+    }
+
+    private <T> T writing(Target target, Commit commit, Supplier<T> write) {
         try {
-            return server.writes().during(() -> partitions(exchange).commit(target.table(), commit, target::execute));
+            return server.writes().during(write);
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.UNAVAILABLE) {
                 new LateCopies(server, target.table()).noteFailure(commit);

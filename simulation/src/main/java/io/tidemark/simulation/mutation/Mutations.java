@@ -291,6 +291,7 @@ final class Mutations {
                     LossMutations.ALL,
                     StoreMutations.ALL,
                     ScriptedMutations.ALL,
+                    CommitMutations.ALL,
                     CopyMutations.ALL,
                     PanelMutations.ALL,
                     GrowthMutations.ALL,

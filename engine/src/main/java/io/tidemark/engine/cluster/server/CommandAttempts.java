@@ -74,6 +74,8 @@ final class CommandAttempts<R> {
         if (awaited.epoch() != epoch) {
             awaited = new CommitCopies.Awaited(epoch, 0);
         }
+        // The sequencer turns away a copy that names another term than its own.
+        outOfDate |= commit.awaited() instanceof CommitCopies.Awaited bound && bound.epoch() != epoch;
         // A proxy may keep the connection open long after its client has repeated the request elsewhere.
         PastRequests past = new PastRequests(node, known);
         boolean rejected = commit.isOvertaken(0, past);

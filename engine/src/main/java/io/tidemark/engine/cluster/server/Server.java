@@ -204,6 +204,22 @@ public final class Server implements AutoCloseable {
         return known;
     }
 
+    /**
+     * The table with no request, if this server takes itself for its sequencer. That state was fresh if a later record of the same
+     * term succeeds, and proves nothing otherwise.
+     */
+    public Optional<TableState> tableInOwnTerm(String name) {
+        return tables.known(name)
+                .flatMap(table -> table.takeovers().leadership())
+                .map(leader -> leader.term().state())
+                .filter(state -> MigrationGate.admits(host, state));
+    }
+
+    /** As this server last saw it, if it has it open. */
+    public Optional<TableState> knownTable(String name) {
+        return tables.known(name).map(HostedTable::known);
+    }
+
     public boolean sequences(String table) {
         return open(table).takeovers().leadership().isPresent();
     }
