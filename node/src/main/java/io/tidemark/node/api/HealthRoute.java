@@ -40,6 +40,10 @@ public record HealthRoute(StoreHealth stores, Supplier<Optional<String>> unfitne
                 .filter(StoreTrouble::crippling)
                 .map(StoreTrouble::problem)
                 .findFirst()
+                .or(() -> troubles.stream()
+                        .filter(StoreTrouble::outlastsCommits)
+                        .map(trouble -> trouble.problem() + ", so commits run out of time.")
+                        .findFirst())
                 .or(unfitness);
         if (problem.isPresent()) {
             throw ErrorCode.UNAVAILABLE.error(problem.get());

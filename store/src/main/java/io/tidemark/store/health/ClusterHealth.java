@@ -217,7 +217,7 @@ public final class ClusterHealth implements StoreHealth {
     @Override
     public List<StoreTrouble> silences() {
         return inUse().filter(member -> member.store.isSilent())
-                .map(member -> member.troubleOf(new Outstanding.Trouble(member.store.whySilent(), true)))
+                .map(member -> member.troubleOf(new Outstanding.Trouble(member.store.whySilent())))
                 .toList();
     }
 
@@ -314,7 +314,7 @@ public final class ClusterHealth implements StoreHealth {
             Optional<StoreTrouble> now = store.presence()
                     .filter(Presence::hasLasted)
                     .flatMap(Presence::absence)
-                    .map(why -> new Outstanding.Trouble(why, true))
+                    .map(why -> new Outstanding.Trouble(why))
                     .or(store::lastingTrouble)
                     .map(this::troubleOf);
             limps();
@@ -334,7 +334,8 @@ public final class ClusterHealth implements StoreHealth {
                             + trouble.problem(),
                     trouble.failing(),
                     vital,
-                    store.troublesLogPuts());
+                    store.troublesLogPuts(),
+                    trouble.usual());
         }
 
         private Stream<Member> peersInUse() {

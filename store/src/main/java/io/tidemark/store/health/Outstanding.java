@@ -18,6 +18,10 @@ final class Outstanding {
 
     private static final Duration HOPELESS = Duration.ofSeconds(10);
     private static final int MOST_KEPT = 64;
+    private static final int LATE_ANSWERS_REMEMBERED = 5;
+
+    /** A node that a balancer has taken out gets no requests that could show an improvement. */
+    private static final Duration LATE_ANSWERS_LAST = Duration.ofSeconds(30);
 
     /** One request. Its times are scaled down by its size. */
     final class Request {
@@ -39,11 +43,20 @@ final class Outstanding {
         }
     }
 
-    /** @param failing nothing gets through, not even slowly */
-    record Trouble(String problem, boolean failing) {}
+    /**
+     * @param failing nothing gets through, not even slowly
+     * @param usual how long the last answers took, or zero
+     */
+    record Trouble(String problem, boolean failing, Duration usual) {
+        Trouble(String problem) {
+            this(problem, true, Duration.ZERO);
+        }
+    }
 
     private final Scheduler scheduler;
     private final Deque<Request> requests = new ArrayDeque<>();
+    private final Deque<Duration> lateAnswers = new ArrayDeque<>();
+    private long lateAnswerNanos;
 
     Outstanding(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -65,11 +78,19 @@ final class Outstanding {
         request.answered = true;
         if (!request.bad()) {
             requests.removeIf(earlier -> earlier.startNanos - request.startNanos <= 0);
+            lateAnswers.clear();
+        } else {
+            lateAnswerNanos = scheduler.nanoTime();
+            lateAnswers.add(request.age());
+            if (lateAnswers.size() > LATE_ANSWERS_REMEMBERED) {
+                lateAnswers.remove();
+            }
         }
     }
 
     synchronized void forget() {
         requests.clear();
+        lateAnswers.clear();
     }
 
     synchronized boolean anyBad() {
@@ -94,6 +115,12 @@ final class Outstanding {
                 .reduce((first, last) -> last);
         boolean failing = bad.stream().noneMatch(request -> request.answered)
                 && (failure.isPresent() || bad.get(0).age().compareTo(HOPELESS) >= 0);
-        return Optional.of(new Trouble(failure.orElse("Its requests take seconds"), failing));
+        Duration usual = lateAnswers.size() < LATE_ANSWERS_REMEMBERED
+                        || scheduler.since(lateAnswerNanos).compareTo(LATE_ANSWERS_LAST) > 0
+                ? Duration.ZERO
+                : lateAnswers.stream().sorted().toList().get(LATE_ANSWERS_REMEMBERED / 2);
+        String slowness =
+                usual.isZero() ? "Its requests take seconds" : "Its requests take " + usual.toMillis() + " ms";
+        return Optional.of(new Trouble(failure.orElse(slowness), failing, usual));
     }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.store.health;
 
+import java.time.Duration;
+
 /**
  * A store has failed this process, or kept it waiting, for seconds on end.
  *
@@ -7,8 +9,17 @@ package io.tidemark.store.health;
  * @param failing and not merely slow
  * @param vital no other store can take its place
  * @param ofLogPuts which a probe does not try
+ * @param usual how long its slowest kind of request takes, or zero if that is not known
  */
-public record StoreTrouble(int store, String problem, boolean failing, boolean vital, boolean ofLogPuts) {
+public record StoreTrouble(
+        int store, String problem, boolean failing, boolean vital, boolean ofLogPuts, Duration usual) {
+    /** A commit has about 15 s, for up to five requests in turn and the wait for the slot before its own. */
+    private static final Duration SLOWEST_FOR_A_COMMIT = Duration.ofSeconds(2);
+
+    public boolean outlastsCommits() {
+        return vital && usual.compareTo(SLOWEST_FOR_A_COMMIT) >= 0;
+    }
+
     public boolean crippling() {
         return failing && vital;
     }

@@ -23,7 +23,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One store of a cluster, whose requests are timed. Reads, writes and log puts are judged apart, since each can fail alone. */
+/** One store of a cluster, whose requests are timed. Reads, writes and the requests of logs are judged apart, since each can fail alone. */
 public final class WatchedStore extends ForwardingStore {
     /** The object by which a store is known to be the cluster's. */
     public static final String CLAIM = "layout/claim";
@@ -34,6 +34,7 @@ public final class WatchedStore extends ForwardingStore {
     private static final int PROBE_BYTES = 64 << 10;
 
     private static final double BYTES_PER_ROUND_TRIP = 1 << 20;
+    private static final int LONGEST_TIMED_LISTING = 16;
     private static final int WRITES_REMEMBERED = 5;
 
     private static final Duration DOUBT = Duration.ofMillis(300);
@@ -44,6 +45,7 @@ public final class WatchedStore extends ForwardingStore {
     private final Outstanding reads;
     private final Outstanding writes;
     private final Outstanding logPuts;
+    private final Outstanding logListings;
     private final Outstanding listings;
     private final Deque<Duration> writeTimes = new ArrayDeque<>();
     private final @Nullable Presence presence;
@@ -68,6 +70,7 @@ public final class WatchedStore extends ForwardingStore {
         this.reads = new Outstanding(scheduler);
         this.writes = new Outstanding(scheduler);
         this.logPuts = new Outstanding(scheduler);
+        this.logListings = new Outstanding(scheduler);
         this.listings = new Outstanding(scheduler);
         this.silence = new Silence(scheduler);
         this.logSilence = new Silence(scheduler);
@@ -166,9 +169,44 @@ public final class WatchedStore extends ForwardingStore {
         return switch (kind) {
             case READ -> watch(reads, bytes, checked(doubtingAbsence(request)));
             case PUT, UPLOAD -> watch(writes, bytes, checked(request));
-            case PUT_IF_ABSENT -> watch(logPuts, bytes, checked(() -> logSilence.during(request)));
+            case PUT_IF_ABSENT -> putInLog(bytes, request);
             default -> super.around(kind, bytes, request);
         };
+    }
+
+    @Override
+    public void put(String location, byte[] bytes) {
+        if (isOfALog(location)) {
+            putInLog(bytes.length, () -> {
+                inner.put(location, bytes);
+                return true;
+            });
+        } else {
+            super.put(location, bytes);
+        }
+    }
+
+    private <T> T putInLog(long bytes, Supplier<T> put) {
+        return watch(logPuts, bytes, checked(() -> logSilence.during(put)));
+    }
+
+    @Override
+    public List<ObjectInfo> list(String folder, int limit) {
+        return listing(folder, limit, () -> super.list(folder, limit));
+    }
+
+    @Override
+    public List<ObjectInfo> listAfter(String folder, String after, int limit) {
+        return listing(folder, limit, () -> super.listAfter(folder, after, limit));
+    }
+
+    /** Each commit waits for a short listing of its log, so those are timed. */
+    private List<ObjectInfo> listing(String folder, int limit, Supplier<List<ObjectInfo>> request) {
+        return isOfALog(folder) && limit <= LONGEST_TIMED_LISTING ? watch(logListings, 0, request) : request.get();
+    }
+
+    private static boolean isOfALog(String location) {
+        return location.startsWith("log/");
     }
 
     /** A full disk or a refused part shows long before the upload finishes. */
@@ -224,7 +262,7 @@ public final class WatchedStore extends ForwardingStore {
 
     Optional<Outstanding.Trouble> lastingTrouble() {
         return kinds().flatMap(kind -> kind.lastingTrouble().stream())
-                .max(Comparator.comparing(Outstanding.Trouble::failing));
+                .max(Comparator.comparing(Outstanding.Trouble::failing).thenComparing(Outstanding.Trouble::usual));
     }
 
     boolean troublesLogPuts() {
@@ -244,7 +282,7 @@ public final class WatchedStore extends ForwardingStore {
     }
 
     private Stream<Outstanding> kinds() {
-        return Stream.of(reads, writes, logPuts, listings);
+        return Stream.of(reads, writes, logPuts, logListings, listings);
     }
 
     private <T> Supplier<T> checked(Supplier<T> request) {

@@ -130,6 +130,33 @@ class ClusterHealthTest {
     }
 
     @Test
+    void aVitalStoreOutlastsCommitsFromTwoSecondsOnAndUntilItIsQuicker() {
+        stores.forEach(store -> store.millis = 1500);
+        write(0, 100);
+        assertThat(health.troubles()).singleElement().matches(trouble -> !trouble.outlastsCommits());
+
+        stores.forEach(store -> store.millis = 2500);
+        write(0, 3);
+        write(1, 5);
+        assertThat(health.troubles()).extracting(StoreTrouble::outlastsCommits).containsExactly(true, false);
+        assertThat(health.troubles().get(0).problem()).contains("2499 ms");
+
+        stores.get(0).millis = 1200;
+        write(0, 3);
+        assertThat(health.troubles()).noneMatch(StoreTrouble::outlastsCommits);
+    }
+
+    @Test
+    void soDoesOneThatIsSlowOnlyToListTheTopOfALog() {
+        stores.get(0).millis = 2500;
+        IntStream.range(0, 5).forEach(i -> watched.get(0).list("log/t/", 1000));
+        assertThat(health.troubles()).isEmpty();
+
+        IntStream.range(0, 5).forEach(i -> watched.get(0).list("log/t/terms/", 6));
+        assertThat(health.troubles()).singleElement().matches(StoreTrouble::outlastsCommits);
+    }
+
+    @Test
     void onlyTheSlowestThirdOfBusyStoresIsPassedOverButEveryOneThatFails() {
         List<Shaky> six = Stream.generate(Shaky::new).limit(6).toList();
         List<WatchedStore> uploads =
