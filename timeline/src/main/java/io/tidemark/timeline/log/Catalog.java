@@ -2,6 +2,7 @@ package io.tidemark.timeline.log;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
+import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.Names;
@@ -45,12 +46,12 @@ public final class Catalog {
     }
 
     public Optional<Entry> latest(String name) {
-        return newest(name, 1).stream().findFirst();
+        return newest(name, 1).stream().findFirst().map(this::read);
     }
 
     /** The table of the name, dropped or not, whose id ends so. */
-    public Optional<Entry> withIdEnding(String name, String ending) {
-        List<Entry> newest = newest(name, GENERATIONS_SEARCHED);
+    public Optional<Entry> withIdEnding(String name, String ending, Scheduler scheduler) {
+        List<Entry> newest = scheduler.map(newest(name, GENERATIONS_SEARCHED), GENERATIONS_SEARCHED, this::read);
         return newest.stream()
                 .filter(entry -> entry.tableId().endsWith(ending))
                 .findFirst()
@@ -73,14 +74,14 @@ public final class Catalog {
         return entries;
     }
 
-    /** The last few tables of the name, newest first. */
-    private List<Entry> newest(String name, int most) {
+    /** The locations of the name's last few entries, newest first. */
+    private List<String> newest(String name, int most) {
         if (!Names.valid(name)) {
             return List.of();
         }
         return store.list(FOLDER + name + "/", Integer.MAX_VALUE).reversed().stream()
                 .limit(most)
-                .map(generation -> read(generation.location()))
+                .map(ObjectInfo::location)
                 .toList();
     }
 

@@ -23,6 +23,7 @@ import io.tidemark.timeline.state.TableState;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a table that follows an Iceberg or Delta table. It gets its name only once it has the source's current snapshot. */
@@ -61,9 +62,11 @@ public record NewFollowers(NodeContext context, Server server) {
         if (!source.delta()) {
             var unused = source.levels();
         }
+        CompletableFuture<SourceHead> look =
+                context.scheduler().fork(() -> context.sources().look(source));
         FreeName vacancy = server.vacancy(table, caller);
         try {
-            SourceHead head = context.sources().look(source).atLevel(server.levelOfNewTables());
+            SourceHead head = context.scheduler().await(look).atLevel(server.levelOfNewTables());
             TableHeader header =
                     new TableHeader(vacancy.newId(context.scheduler()), table, head.schema(), retention, false);
             if (zone != null) {

@@ -11,13 +11,10 @@ import java.util.function.Supplier;
 record RepeatedCreations(Host host, HostedTables tables) {
     FreeName bind(String name, FreeName vacancy, Caller caller) {
         if (vacancy.generation() > 0) {
-            if (madeBy(name, caller).isPresent()) {
-                throw ErrorCode.EXISTS.error("This request has already made table '" + name + "'");
-            }
             caller.confirmCreation(name, vacancy.generation());
         }
         return new FreeName(
-                vacancy.generation(), vacancy.firstInstant(), idEnding(caller).orElse(""));
+                vacancy.generation(), vacancy.firstInstant(), idEnding(caller).orElse(""), vacancy.forerunnerId());
     }
 
     TableState once(String name, Caller caller, Supplier<TableState> create) {
@@ -36,9 +33,12 @@ record RepeatedCreations(Host host, HostedTables tables) {
         }
     }
 
-    private Optional<String> madeBy(String name, Caller caller) {
+    /** The id of the name's table, dropped or not, that a copy of the caller's request made. */
+    Optional<String> madeBy(String name, Caller caller) {
         return idEnding(caller)
-                .flatMap(ending -> host.liveNames().catalog().withIdEnding(name, ending))
+                .flatMap(ending -> host.liveNames()
+                        .catalog()
+                        .withIdEnding(name, ending, host.node().scheduler()))
                 .map(Catalog.Entry::tableId);
     }
 

@@ -9,7 +9,6 @@ import io.tidemark.engine.command.Command;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.log.Catalog;
-import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.log.WakeSchedule;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.SnapshotIds;
@@ -28,17 +27,27 @@ record TableMaker(Host host, HostedTables tables) {
                 scheduler.fork(() -> tables.lostEntries().lists(name)
                         ? OptionalLong.empty()
                         : OptionalLong.of(host.liveNames().instantAfterDrops(name)));
-        FreeName vacancy = nextPlace(name);
+        Optional<Catalog.Entry> previous = host.liveNames().catalog().latest(name);
+        // Only after that entry, or another copy could make and lose a table between the two.
+        CompletableFuture<Boolean> madeBefore = scheduler.fork(() -> previous.isPresent()
+                && new RepeatedCreations(host, tables).madeBy(name, caller).isPresent());
+        long afterPrevious =
+                previous.map(entry -> droppedTable(entry).instant() + 1).orElse(0L);
         // The catalog may have lost the entry of a table, or of a dropped one.
         long afterDrops = scheduler.await(ifUnlisted).orElseGet(() -> {
             tables.lostEntries().requireNoneNamed(name);
             return host.liveNames().instantAfterDrops(name);
         });
-        long firstInstant = Math.max(vacancy.firstInstant(), afterDrops);
         caller.checkWaiting();
-        // A history that the store has lost may have had a table of this name too.
+        if (scheduler.await(madeBefore)) {
+            throw ErrorCode.EXISTS.error("This request has already made table '" + name + "'");
+        }
         return new FreeName(
-                vacancy.generation(), Math.max(firstInstant, host.memory().firstInstant()), vacancy.idEnding());
+                previous.map(entry -> entry.generation() + 1).orElse(0),
+                // A history that the store has lost may have had a table of this name too.
+                Math.max(Math.max(afterPrevious, afterDrops), host.memory().firstInstant()),
+                "",
+                previous.map(Catalog.Entry::tableId).orElse(null));
     }
 
     TableState create(FreeName vacancy, TableHeader header, List<Command> first) {
@@ -83,6 +92,13 @@ record TableMaker(Host host, HostedTables tables) {
         }
         if (!first.isEmpty()) {
             host.lifetime().attempt("Unstaging table " + name, () -> staged.remove(header.id(), name));
+        }
+        if (vacancy.forerunnerId() instanceof String old) {
+            host.lifetime()
+                    .attempt(
+                            "Deleting the dropped table " + old,
+                            () -> DropsByName.deleteUnlessKept(
+                                    host.node(), tables.hosted(old).timeline()));
         }
         return table.fresh();
     }
@@ -132,20 +148,20 @@ record TableMaker(Host host, HostedTables tables) {
         }
     }
 
-    private FreeName nextPlace(String name) {
-        Optional<Catalog.Entry> previous = host.liveNames().catalog().latest(name);
-        if (previous.isEmpty()) {
-            return new FreeName(0, 0, "");
-        }
-        Timeline timeline = tables.hosted(previous.get().tableId()).timeline();
-        TableState old = timeline.fresh().state();
+    /** Throws {@code exists} unless it is dropped. Its request ids must be saved before the next table is made. */
+    private TableState droppedTable(Catalog.Entry entry) {
+        HostedTable table = tables.hosted(entry.tableId());
+        // A drop is final.
+        TableState old = table.known().header().dropped()
+                ? table.known()
+                : table.timeline().fresh().state();
         if (!old.header().dropped()) {
             // This may be the repeat of a request whose server died just after it claimed the name.
-            host.liveNames().list(timeline);
-            throw exists(name);
+            host.liveNames().list(table.timeline());
+            throw exists(entry.name());
         }
-        DropsByName.deleteUnlessKept(host.node(), timeline);
-        return new FreeName(previous.get().generation() + 1, old.instant() + 1, "");
+        new ForerunnerRequests(host.node()).save(old);
+        return old;
     }
 
     private static TidemarkException exists(String name) {
