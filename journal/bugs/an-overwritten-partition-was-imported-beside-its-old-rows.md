@@ -8,5 +8,4 @@
 
 **Tests.** `ImportedValuesTest.anOverwrittenPartitionIsNotImportedBesideItsOldRows` and `ImportPolicyTest.refusesParquetUnderAnotherEnding`.
 
-**Left** (`journey/94`). Once a compaction has copied a file, its absence is also what a purge advises, so an overwrite looks like an erasure. The right answer is again to refuse both, and to take the owner's word. We read the code for that and have not built it, since the list of released files cannot give the evidence as it stands.
-It veils the folders of a path once the file is gone, and it does not mark the files that a repair gave up, whose absence is explained. An import would need both, and an acknowledgement that lasts, or a daily job would have to pass an option for ever.
+**Left at first** (`journey/94`). Once a compaction has copied a file, its absence is also what a purge advises, so an overwrite looks like an erasure. [Both are now refused](a-compacted-file-was-overwritten-and-imported-again.md).

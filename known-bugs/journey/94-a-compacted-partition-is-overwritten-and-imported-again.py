@@ -2,6 +2,7 @@
 
 With --control nothing is compacted, and the import is refused.
 """
+# Fixed.
 
 from rig import CONTROL, attempt, run
 

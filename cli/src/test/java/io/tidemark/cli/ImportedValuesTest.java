@@ -31,6 +31,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import gives the values that the files' writer meant, or is refused. */
@@ -159,8 +160,50 @@ class ImportedValuesTest {
         }
 
         shell.ok("repair overwritten --give-up " + old.toUri());
+        shell.ok("clean overwritten --retain 0s --purge");
         shell.ok("import overwritten lake/overwritten");
         assertThat(shell.rows("scan overwritten")).containsExactlyInAnyOrder("1,1", "2,2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "retained, '', day=1/part-aaa.parquet",
+        "forgotten, clean forgotten --retain 0s, now missing",
+        "erased, clean erased --retain 0s --purge, whose path is erased"
+    })
+    void aCompactedFileThatIsMissingStopsImportsUntilItsOwnerAcceptsThat(String table, String cleanup, String named)
+            throws IOException {
+        Path old = save(table + "/day=1/part-aaa", "id:long", "{\"id\":1}");
+        Path other = save(table + "/day=2/part-aaa", "id:long", "{\"id\":2}");
+        String command = "import " + table + " lake/" + table;
+        shell.ok(command);
+        shell.ok("compact " + table);
+        save(table + "/day=3/part-aaa", "id:long", "{\"id\":3}");
+        shell.ok(command);
+        Path renamed = Files.move(old, old.resolveSibling("part-bbb.parquet"));
+        if (!cleanup.isEmpty()) {
+            shell.ok(cleanup);
+        }
+
+        for (String place : List.of("", "/day=1", "/day=1/part-bbb.parquet")) {
+            shell.fails(ExitCode.INVALID, command + place, named, "--accept-missing");
+        }
+        Files.move(renamed, old);
+        save(table + "/day=1/part-ccc", "id:long", "{\"id\":4}");
+        shell.ok(command + "/day=1");
+
+        Files.delete(old);
+        shell.ok(command);
+        save(table + "/day=4/part-aaa", "id:long", "{\"id\":5}");
+        shell.fails(ExitCode.INVALID, command, "--accept-missing");
+        shell.ok(command + " --accept-missing");
+
+        shell.ok("clean " + table + " --retain 0s --purge");
+        save(table + "/day=1/part-ddd", "id:long", "{\"id\":6}");
+        shell.ok(command);
+        Files.move(other, other.resolveSibling("part-bbb.parquet"));
+        shell.fails(ExitCode.INVALID, command, "--accept-missing");
+        assertThat(shell.rows("scan " + table)).containsExactlyInAnyOrder("1,1", "2,2", "3,3", "4,1", "5,4", "6,1");
     }
 
     @ParameterizedTest

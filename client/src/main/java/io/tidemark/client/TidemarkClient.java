@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class TidemarkClient implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TidemarkClient.class);
+    private static final int FILES_ACCEPTED_AT_ONCE = 1000;
     private final SystemScheduler scheduler = new SystemScheduler();
 
     private final Map<String, GivenInstants> givenInstants = new ConcurrentHashMap<>();
@@ -237,6 +238,26 @@ public final class TidemarkClient implements AutoCloseable {
     /** @param unverified gets each file that is left out, though nothing shows whether it has been rewritten or given up */
     public List<String> newFilesAt(String placeUri, String table, Consumer<String> unverified) {
         return files("place=" + Call.escape(placeUri) + "&new_to=" + Call.escape(table), unverified);
+    }
+
+    /**
+     * Tells a table, for good, that the files of a folder which it took, no longer reads and cannot find now are gone on purpose.
+     * Until then it imports no new file from there, since that might hold their rows again. Returns how many they were.
+     *
+     * @param placeUri a folder, or a file for just its own folder
+     */
+    public int acceptMissingFiles(String placeUri, String table) {
+        String path = "/v1/tables/" + Call.escape(table) + "/missing-files";
+        List<String> missing = Json.listOf(
+                String.class,
+                servers.json(Call.get(path + "?place=" + Call.escape(placeUri)).asLengthy())
+                        .path("files"));
+        for (int from = 0; from < missing.size(); from += FILES_ACCEPTED_AT_ONCE) {
+            post(
+                    path,
+                    Map.of("accept", missing.subList(from, Math.min(missing.size(), from + FILES_ACCEPTED_AT_ONCE))));
+        }
+        return missing.size();
     }
 
     private List<String> files(String query, Consumer<String> unverified) {

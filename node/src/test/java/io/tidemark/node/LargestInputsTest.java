@@ -96,6 +96,8 @@ class LargestInputsTest {
             POST T/input/check {'parts': [«'PLUSES',»'a']}
             POST T/input/check {'missing': [«'id',»'id']}
             POST T/input {'guessed': [«'id',»'id']}
+            GET T/missing-files
+            POST T/missing-files {'accept': [«'LAKE#',»'LAKE']}
             POST T/durations {'units': {«'f#':'s',»'n':'s'}}
             POST T/deletes {'request_id': 'UNIQUE', 'column': 'n', 'in': [«#,»0]}
             POST T/deletes {'request_id': 'UNIQUE', 'column': 'upper(id)', 'equals': '«ΐ»'}

@@ -55,6 +55,12 @@ public final class ImportCommand extends CommittingCommand {
             description = "Keep only the last row of each key in a table's first import too, which reads all its keys.")
     private boolean upsert;
 
+    @Option(
+            names = "--accept-missing",
+            description =
+                    "Say for good that the originals which are missing there now, and which the table no longer reads, are gone on purpose.")
+    private boolean acceptMissing;
+
     @Mixin
     private NewTableOptions options;
 
@@ -79,6 +85,12 @@ public final class ImportCommand extends CommittingCommand {
                     "Created " + table.name() + " and imported",
                     id -> importWhole(client, table, id));
             return;
+        }
+        if (acceptMissing) {
+            int accepted = places.stream()
+                    .mapToInt(place -> client.acceptMissingFiles(uriOf(place), table.name()))
+                    .sum();
+            terminal().err().println("Accepted " + Words.count(accepted, "missing file") + ".");
         }
         List<String> uris = filesAt(place -> client.newFilesAt(place, table.name(), unverified::add));
         options.checkMatches(table.info());

@@ -60,6 +60,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
     /** A witness that never had a list. */
     static final String INCOMPLETE = "incomplete-";
 
+    private static final String ONLY_VERSIONS = "-versions";
     private static final String VEIL = "/tidemark-veiled-";
 
     /**
@@ -69,6 +70,10 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
     record Released(String location, int deadRows, long wholeAt) {
         Released at(String other) {
             return new Released(other, deadRows, wholeAt);
+        }
+
+        boolean veiled() {
+            return location.contains(VEIL);
         }
 
         boolean mayHoldErasedRows(TableState state) {
@@ -162,7 +167,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
     /** For taken files of which the state knows nothing, such as those with no rows. */
     public void addVersions(TableState state, List<FileVersion> versions) {
         if (!versions.isEmpty()) {
-            String list = paths.released() + node.scheduler().uniqueName() + "-versions";
+            String list = paths.released() + node.scheduler().uniqueName() + ONLY_VERSIONS;
             node.store().put(list, FORMAT.seal(Smile.write(new Stored(List.of(), versions, 0))));
         }
     }
@@ -182,6 +187,14 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
     /** Says that others have left too, until an operator deletes the mark. */
     public void markIncomplete() {
         node.store().put(witnessFolder(paths) + INCOMPLETE, new byte[0]);
+    }
+
+    Optional<String> markOfForgottenFiles() {
+        return node.store().stat(witnessFolder(paths) + INCOMPLETE).map(ObjectInfo::location);
+    }
+
+    static boolean hasOnlyVersions(String list) {
+        return list.endsWith(ONLY_VERSIONS);
     }
 
     static String witnessFolder(TablePaths paths) {
@@ -244,9 +257,9 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         return lists().stream().flatMap(this::readOrItsSuccessor).flatMap(all -> {
             List<Released> files =
                     all.stream().filter(file -> file.mayHoldErasedRows(state)).toList();
-            Set<String> present = present(files.stream().filter(file -> !isVeiled(file)));
+            Set<String> present = present(files.stream().filter(file -> !file.veiled()));
             return files.stream()
-                    .flatMap(file -> isVeiled(file)
+                    .flatMap(file -> file.veiled()
                             ? unveil(file, lakes).stream()
                             : Stream.of(file).filter(_ -> present.contains(file.location())));
         });
@@ -258,7 +271,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         return lists().stream()
                 .flatMap(this::readOrItsSuccessor)
                 .flatMap(List::stream)
-                .flatMap(file -> isVeiled(file) ? unveil(file, lakes).stream() : Stream.of(file))
+                .flatMap(file -> file.veiled() ? unveil(file, lakes).stream() : Stream.of(file))
                 .map(Released::location);
     }
 
@@ -323,18 +336,16 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         return FIRST_VALUE.matcher(path).find();
     }
 
-    private static boolean isVeiled(Released file) {
-        return file.location().contains(VEIL);
-    }
-
-    private static String veil(String location) {
-        return FIRST_VALUE.matcher(location).replaceFirst("")
-                + VEIL
-                + UUID.nameUUIDFromBytes(location.getBytes(StandardCharsets.UTF_8));
+    static String veil(String location) {
+        return location.contains(VEIL)
+                ? location
+                : FIRST_VALUE.matcher(location).replaceFirst("")
+                        + VEIL
+                        + UUID.nameUUIDFromBytes(location.getBytes(StandardCharsets.UTF_8));
     }
 
     /** @param lakes for each folder that has been listed, its files by their veiled names */
-    private Optional<Released> unveil(Released file, Map<String, Map<String, String>> lakes) {
+    Optional<Released> unveil(Released file, Map<String, Map<String, String>> lakes) {
         String folder = file.location().substring(0, file.location().lastIndexOf('/') + 1);
         Map<String, String> lake = lakes.computeIfAbsent(folder, this::filesByVeil);
         return Optional.ofNullable(lake.getOrDefault(file.location(), lake.get(folder)))
@@ -352,7 +363,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         }
     }
 
-    private Set<String> present(Stream<Released> files) {
+    Set<String> present(Stream<Released> files) {
         Set<String> present = ConcurrentHashMap.newKeySet();
         present.addAll(new FileIdentity(node.store(), node.scheduler(), node.cache())
                 .find(files.map(Released::location).toList(), denial -> present.add(denial.location()))
@@ -387,10 +398,17 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
     }
 
     public Stream<FileVersion> versions() {
-        return lists().stream()
-                .flatMap(this::storedOrItsSuccessor)
+        return lists().stream().flatMap(this::versionsIn);
+    }
+
+    Stream<FileVersion> versionsIn(String list) {
+        return storedOrItsSuccessor(list)
                 .flatMap(stored -> Stream.ofNullable(stored.versions()))
                 .flatMap(List::stream);
+    }
+
+    List<Released> filesIn(String list) {
+        return readOrItsSuccessor(list).flatMap(List::stream).toList();
     }
 
     private Stream<List<Released>> readOrItsSuccessor(String list) {

@@ -2,37 +2,70 @@ package io.tidemark.engine.imports;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Storage;
+import io.tidemark.engine.cleanup.MissingOriginals;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
+import io.tidemark.timeline.state.Folders;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A writer that overwrites a partition, or renames a file, leaves the same rows under a new name, so no import may pass it. */
-record MissingFiles(Storage node, TableState table) {
+public record MissingFiles(Storage node, TableState table) {
     private static final int PARALLEL_READS = 32;
+    private static final int MOST_NAMED_FILES = 5;
 
     /** @param listed what the folder holds now */
     void requireNoneBelow(String folder, Set<String> listed) {
-        requireAll(live(file -> file.startsWith(folder) && !listed.contains(file)));
+        requireAll(liveIn(Folders.withAllBelow(folder)).filter(file -> !listed.contains(file)));
     }
 
     /** For files that are named one by one, as a shell does with a pattern. Only their own folders count. */
     void requireNoneBeside(List<String> files) {
-        Map<String, Long> counts =
-                files.stream().collect(Collectors.groupingBy(MissingFiles::folderOf, Collectors.counting()));
-        live(file -> counts.containsKey(folderOf(file)))
-                .collect(Collectors.groupingBy(MissingFiles::folderOf))
-                .forEach((folder, known) -> {
-                    Set<String> listed = listed(folder, known.size() + counts.getOrDefault(folder, 0L));
-                    requireAll(known.stream().filter(file -> !listed.contains(file)));
-                });
+        Folders folders = Folders.holding(files);
+        Map<String, Long> counts = files.stream().collect(Collectors.groupingBy(Folders::of, Collectors.counting()));
+        liveIn(folders).collect(Collectors.groupingBy(Folders::of)).forEach((folder, known) -> {
+            Set<String> listed = listed(folder, known.size() + counts.getOrDefault(folder, 0L));
+            requireAll(known.stream().filter(file -> !listed.contains(file)));
+        });
+        requireOriginals(folders, Set.of());
+    }
+
+    /** Of the files that the table no longer reads. Their absence harms only an import that has new ones. */
+    void requireOriginals(Folders folders, Set<String> listed) {
+        List<String> missing = new MissingOriginals(node, table)
+                .in(folders, listed)
+                .distinct()
+                .limit(MOST_NAMED_FILES + 1)
+                .toList();
+        if (!missing.isEmpty()) {
+            throw ErrorCode.INVALID.error("Cannot import from " + folders.common() + ": table '" + table.name()
+                    + "' once took files that are now missing, so a new file may hold their rows again: "
+                    + missing.stream()
+                            .limit(MOST_NAMED_FILES)
+                            .map(MissingOriginals::describe)
+                            .distinct()
+                            .collect(Collectors.joining(", "))
+                    + (missing.size() > MOST_NAMED_FILES ? " and more" : "")
+                    + ". Give a renamed file its name back, and delete an overwritten file's rows from the table."
+                    + " Then, or if they were deleted on purpose, run `tidemark import` once with --accept-missing.");
+        }
+    }
+
+    /** What {@link #requireOriginals} would object to, for a folder or for a file that is named by itself. */
+    public List<String> originalsAt(String location) {
+        boolean file = !location.endsWith("/") && node.store().stat(location).isPresent();
+        Folders folders =
+                file ? Folders.holding(List.of(location)) : Folders.withAllBelow(Locations.asFolder(location));
+        return new MissingOriginals(node, table)
+                .in(folders, Set.of())
+                .distinct()
+                .toList();
     }
 
     /** In a bucket that spares a request for each file. On a disk it would fail for any link to a folder. */
@@ -44,10 +77,9 @@ record MissingFiles(Storage node, TableState table) {
                         .collect(Collectors.toSet());
     }
 
-    private Stream<String> live(Predicate<String> wanted) {
-        return table.filesAt(table.instant(), FileQuery.with(FileTrait.OUTSIDE_STORE))
-                .map(file -> file.source().location())
-                .filter(wanted);
+    private Stream<String> liveIn(Folders folders) {
+        return table.filesAt(table.instant(), FileQuery.in(folders).and(FileQuery.with(FileTrait.OUTSIDE_STORE)))
+                .map(file -> file.source().location());
     }
 
     private void requireAll(Stream<String> files) {
@@ -58,16 +90,12 @@ record MissingFiles(Storage node, TableState table) {
                         file -> node.store()
                                 .stat(file)
                                 .orElseThrow(() ->
-                                        ErrorCode.INVALID.error("Cannot import from " + folderOf(file) + ": table '"
+                                        ErrorCode.INVALID.error("Cannot import from " + Folders.of(file) + ": table '"
                                                 + table.name() + "' still reads " + file
                                                 + ", which is missing, so a new file may hold its rows again."
                                                 + " Put it back, or drop its rows with `tidemark repair " + table.name()
                                                 + " --give-up "
                                                 + file + "`."))
                                 .size());
-    }
-
-    private static String folderOf(String file) {
-        return file.substring(0, file.lastIndexOf('/') + 1);
     }
 }

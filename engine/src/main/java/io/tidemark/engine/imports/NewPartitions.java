@@ -39,6 +39,7 @@ import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DistinctKeys;
+import io.tidemark.timeline.state.Folders;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -120,6 +121,10 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 .toList();
         new MissingFiles(context, table).requireNoneBelow(Locations.asFolder(location), listed.keySet());
         List<String> fresh = new TakenFiles(context, table, () -> server.table(name)).untaken(real);
+        if (!fresh.isEmpty()) {
+            new MissingFiles(context, table)
+                    .requireOriginals(Folders.withAllBelow(Locations.asFolder(location)), listed.keySet());
+        }
         Set<String> taken = new LinkedHashSet<>(real);
         fresh.forEach(taken::remove);
         listed.keySet().retainAll(taken);

@@ -10,6 +10,8 @@ import io.tidemark.format.parquet.identity.ContentDigest;
 import io.tidemark.format.parquet.identity.Examination.Likeness;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileQuery;
+import io.tidemark.timeline.state.Folders;
 import io.tidemark.timeline.state.TableState;
 import java.time.Instant;
 import java.util.HashMap;
@@ -59,12 +61,11 @@ record RewrittenFiles(Storage node, TableState table) {
                 }
             }
         };
-        table.retainedFilesInSteps()
-                .forEach(step -> step.stream()
-                        .map(DataFile::source)
-                        .filter(file -> taken.containsKey(file.location()))
-                        .map(FileVersion::of)
-                        .forEach(compare.andThen(inUse -> unverified.remove(inUse.path()))));
+        table.retainedFiles(FileQuery.in(Folders.holding(taken.keySet())))
+                .map(DataFile::source)
+                .filter(file -> taken.containsKey(file.location()))
+                .map(FileVersion::of)
+                .forEach(compare.andThen(inUse -> unverified.remove(inUse.path())));
         if (doubted.size() > others.size()) {
             new ReleasedFiles(node, table.paths()).versions().forEach(compare);
         }

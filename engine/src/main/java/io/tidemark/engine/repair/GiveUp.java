@@ -2,6 +2,7 @@ package io.tidemark.engine.repair;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.cleanup.FileVersion;
+import io.tidemark.engine.cleanup.MissingOriginals;
 import io.tidemark.engine.cleanup.ReleasedFiles;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.receipts.ReadReceipts;
@@ -60,7 +61,7 @@ public record GiveUp(Term term, boolean vouched) {
         }
     }
 
-    /** So that an import does not pass over a file that comes back. One that looks as it did may stay in its folder. */
+    /** So that an import does not pass over a file that comes back, nor stop at its absence. One that looks as it did may stay in its folder. */
     private void noteForImports(TableState state, List<DataFile> givenUp) {
         List<ParquetSource> imported = givenUp.stream()
                 .filter(file -> state.following() == null && !file.removed())
@@ -78,6 +79,8 @@ public record GiveUp(Term term, boolean vouched) {
                 .map(file -> FileVersion.givenUp(file.location()))
                 .toList();
         new ReleasedFiles(term.node(), state.paths()).addVersions(state, gone);
+        new MissingOriginals(term.node(), state)
+                .accept(imported.stream().map(ParquetSource::location).toList());
     }
 
     /** A store's address says nothing of rows that are sound elsewhere, which would expire with the file. */

@@ -15,6 +15,7 @@ import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.engine.plan.ColumnFilter;
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.engine.plan.Planner;
@@ -65,23 +66,21 @@ import org.junit.jupiter.api.Test;
 class NoPassOverFilesTest {
     private static final Schema SCHEMA = Schemas.create(List.of(new ColumnDefinition("id", "long", false)), List.of());
     private static final String REAL = "s3://lake/real.parquet";
+    private static final ImportPolicy POLICY = new ImportPolicy(List.of(URI.create("s3://lake/")), List.of());
     private static final int PAGES = 5;
 
     @AutoClose
     private final SystemScheduler scheduler = new SystemScheduler();
 
     private final ObjectStore store = new MemoryStore();
+    private NodeContext node;
     private Server server;
 
     @Test
-    void aTakeoverAPlanACleanupAndACheckpointDecodeNoOtherFiles() {
+    void aTakeoverAPlanACleanupACheckpointAndAnImportDecodeNoOtherFiles() {
         serve(() -> {
             server.createTable(new TableDefinition("t", SCHEMA, Retention.DEFAULT));
-            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-            ParquetWriter writer = new ParquetWriter(SCHEMA.columns(), bytes);
-            writer.write(new Object[] {7L});
-            writer.finish(REAL);
-            store.put(REAL, bytes.toByteArray());
+            write(REAL);
             server.execute("t", new Commit("real", List.of(), List.of(REAL), false));
             server.execute("t", new CreateIndex(new IndexPlanned("plan", "id", List.of("id"), null, 0)));
             await().until(() -> server.table("t").index("id").ready());
@@ -102,6 +101,24 @@ class NoPassOverFilesTest {
                 assertThatThrownBy(() -> table.files().all().toList()).isInstanceOf(UncheckedIOException.class);
             });
         }
+        serve(() -> {
+            NewPartitions lake = new NewPartitions(node, server, POLICY);
+            for (String file : List.of("s3://lake/new/a.parquet", "s3://lake/new/b.parquet")) {
+                write(file);
+                assertThat(lake.filesAt("s3://lake/new/", "t").files()).containsExactly(file);
+                Commit commit = new Commit(
+                        file.substring(file.lastIndexOf('/') + 1), List.of(), List.of(file), false, null, true);
+                server.execute("t", lake.resolve(server.table("t"), commit));
+            }
+        });
+    }
+
+    private void write(String file) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ParquetWriter writer = new ParquetWriter(SCHEMA.columns(), bytes);
+        writer.write(new Object[] {7L});
+        writer.finish(file);
+        store.put(file, bytes.toByteArray());
     }
 
     private void addFilesThatCannotBeDecoded(String tableId) {
@@ -147,14 +164,14 @@ class NoPassOverFilesTest {
     }
 
     private void serve(Runnable requests) {
-        NodeContext node = new NodeContext(
+        node = new NodeContext(
                 scheduler,
                 store,
                 new ReadCache(scheduler, 1 << 20),
                 (_, message, _) -> server.handle(message),
                 new SimpleMeterRegistry(),
                 Settings.DEFAULT);
-        server = new Server(node, "server", new ImportPolicy(List.of(URI.create("s3://lake/")), List.of()));
+        server = new Server(node, "server", POLICY);
         try (Server started = server;
                 Worker worker = new Worker(node, "worker", 1)) {
             started.start();

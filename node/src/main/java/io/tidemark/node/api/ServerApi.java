@@ -40,6 +40,7 @@ public record ServerApi(
                         new WriteRoutes(context, server, spool, files, latencies).routes(),
                         new DeleteRoutes(server).routes(),
                         new InputRoutes(server).routes(),
+                        new MissingFileRoutes(context, server, files).routes(),
                         new DroppedRoutes(server.dropsByName(), context.scheduler()).routes(),
                         new UpkeepRoutes(context, server).routes(),
                         new IndexRoutes(server, context.scheduler()).routes(),

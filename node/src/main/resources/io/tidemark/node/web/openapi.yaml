@@ -553,6 +553,43 @@ paths:
             application/json:
               schema: {type: object}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/missing-files:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: listMissingFiles
+      summary: List the imported files of a folder that the table no longer reads, and whose absence stops imports
+      parameters:
+        - {name: place, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Their URIs, or what a purge has left of those
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [files]
+                properties:
+                  files: {$ref: "#/components/schemas/Texts"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: acceptMissingFiles
+      summary: Say for good that files of that list are gone on purpose
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                accept: {type: array, items: {type: string}}
+      responses:
+        "200":
+          description: They no longer stop imports
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/durations:
     parameters: [{$ref: "#/components/parameters/table"}]
     post:

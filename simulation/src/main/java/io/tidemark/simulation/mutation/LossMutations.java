@@ -121,7 +121,16 @@ final class LossMutations {
                             "A file expires only once its unsettled keys have two copies",
                             "Leave that to later upkeep",
                             new Edit("Cleanup", "giveTwoCopies.accept(keys);", ""))
-                    .shownBy("TwinsTest#*nsettledKeys*"));
+                    .shownBy("TwinsTest#*nsettledKeys*"),
+            new Mutation(
+                            "veiled-original",
+                            "A missing original stops imports from every folder that its erased path may have named",
+                            "Pass over such files",
+                            new Edit(
+                                    "MissingOriginals",
+                                    "? folders.hasAnyBelow(Folders.of(file.location()))",
+                                    "? false"))
+                    .shownBy("MissingOriginalsTest#onlyTheAsked*"));
 
     private LossMutations() {}
 }

@@ -1,6 +1,7 @@
 package io.tidemark.timeline.state;
 
 import io.tidemark.timeline.state.packed.TextIndex;
+import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -57,6 +58,13 @@ public record FileQuery(Predicate<DataFile> test, Function<FilePage, BitSet> pla
             }
             return places;
         });
+    }
+
+    public static FileQuery in(Folders folders) {
+        byte[] common = folders.common().getBytes(StandardCharsets.UTF_8);
+        return new FileQuery(
+                file -> folders.has(Folders.of(file.source().location())),
+                page -> page.files().placesInFolders(common, folders::has));
     }
 
     /** Of a followed table's live files. */

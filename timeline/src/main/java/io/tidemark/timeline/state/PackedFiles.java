@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -358,6 +359,12 @@ public final class PackedFiles {
         BitSet codes = new BitSet();
         firsts.stream().map(partitions::code).forEach(codes::set);
         return places(place -> codes.get(partitions.code(place)));
+    }
+
+    /** See {@link Texts#codesInFolders}. */
+    BitSet placesInFolders(byte[] prefix, Predicate<String> wanted) {
+        BitSet codes = locations.codesInFolders(prefix, wanted);
+        return codes.isEmpty() ? codes : places(place -> codes.get(locations.code(place)));
     }
 
     boolean beginsABinding(int place) {

@@ -46,6 +46,27 @@ class FileSetTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 33, 400})
+    void aPageFindsJustTheFilesOfSomeFolders(int count) {
+        List<DataFile> files =
+                LongStream.range(0, count).mapToObj(id -> file(id, 1)).toList();
+        FilePage page = FilePage.of(PackedFiles.of(files, _ -> null), 0, 1);
+        for (DataFile file : files) {
+            String one = file.source().location();
+            String other = files.get(random.nextInt(count)).source().location();
+            for (Folders folders : List.of(
+                    Folders.withAllBelow(Folders.of(one)),
+                    Folders.holding(List.of(one)),
+                    Folders.holding(List.of(one, other)))) {
+                FileQuery query = FileQuery.in(folders);
+                assertThat(query.places().apply(page).stream().mapToObj(files::get))
+                        .contains(file)
+                        .isEqualTo(files.stream().filter(query.test()).toList());
+            }
+        }
+    }
+
     @Test
     void pagesThatWerePackedFromEarlierStatesChangeNoAnswer() {
         FileSet plain = FileSet.EMPTY;

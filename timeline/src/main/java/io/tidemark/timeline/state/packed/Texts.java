@@ -4,12 +4,15 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,11 +91,84 @@ public final class Texts {
             return null;
         }
         int group = firsts.firstFrom(code + 1L) - 1;
-        int template = start + starts.getInt(2 * group);
-        int differences = start + starts.getInt(2 * group + 1);
-        byte[] text = new byte[differences - template];
-        bytes.get(template, text);
-        int half = 2 * differences + (code - firsts.getInt(group)) * halvesOf(text);
+        byte[] template = templateOf(group);
+        return filled(template, firstHalfOf(group) + (code - firsts.getInt(group)) * halvesOf(template));
+    }
+
+    /**
+     * The codes of the texts whose part through their last slash is wanted. It passes over a group whose template rules out the
+     * prefix, and decodes a folder only where it differs from the one before.
+     *
+     * @param prefix UTF-8 with which all wanted folders start
+     */
+    public BitSet codesInFolders(byte[] prefix, Predicate<String> wanted) {
+        BitSet found = new BitSet(0);
+        for (int group = 0; group < firsts.count(); group++) {
+            byte[] template = templateOf(group);
+            int length = template.length;
+            while (length > 0 && template[length - 1] != '/') {
+                length--;
+            }
+            byte[] folder = Arrays.copyOf(template, length);
+            if (!mayStartWith(folder, prefix)) {
+                continue;
+            }
+            int step = halvesOf(template);
+            int halvesOfFolder = halvesOf(folder);
+            int first = firsts.getInt(group);
+            int end = group + 1 < firsts.count() ? firsts.getInt(group + 1) : lastCode() + 1;
+            boolean verdict = false;
+            for (int code = first, half = firstHalfOf(group); code < end; code++, half += step) {
+                if (code == first || !areEqual(half - step, half, halvesOfFolder)) {
+                    verdict = wanted.test(filled(folder.clone(), half));
+                }
+                if (verdict) {
+                    found.set(code);
+                }
+            }
+        }
+        return found;
+    }
+
+    private int lastCode() {
+        return IntStream.range(0, codes.count()).map(this::code).max().orElse(0);
+    }
+
+    private static boolean mayStartWith(byte[] template, byte[] prefix) {
+        if (template.length < prefix.length) {
+            return false;
+        }
+        for (int i = 0; i < prefix.length; i++) {
+            if (template[i] != prefix[i] && template[i] != ANY_DIGIT && template[i] != ANY_BYTE) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean areEqual(int half, int otherHalf, int count) {
+        for (int i = 0; i < count; i++) {
+            if (halfAt(half + i) != halfAt(otherHalf + i)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private byte[] templateOf(int group) {
+        int from = starts.getInt(2 * group);
+        byte[] template = new byte[starts.getInt(2 * group + 1) - from];
+        bytes.get(start + from, template);
+        return template;
+    }
+
+    private int firstHalfOf(int group) {
+        return 2 * (start + starts.getInt(2 * group + 1));
+    }
+
+    /** Overwrites the template with the differences that begin at that half of a byte. */
+    private String filled(byte[] text, int firstHalf) {
+        int half = firstHalf;
         for (int i = 0; i < text.length; i++) {
             if (text[i] == ANY_DIGIT) {
                 text[i] = (byte) DIGITS.charAt(halfAt(half++));
