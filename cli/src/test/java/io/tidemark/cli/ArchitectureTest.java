@@ -166,7 +166,8 @@ class ArchitectureTest {
     void onlyCheckpointsKnowHowFilesAreKept() {
         noClasses()
                 .that()
-                .haveNameNotMatching(".*\\.(FileSet|CheckpointForm|PagePlan|FilePacking|LiveFiles|Mirror|FileRoom).*")
+                .haveNameNotMatching(
+                        ".*\\.(FileSet|CheckpointForm|PagePlan|FilePacking|LiveFiles|Reconciler|FileRoom).*")
                 .should()
                 .callMethod(FileSet.class, "loose")
                 .check(CLASSES);

@@ -940,7 +940,7 @@ class FollowTest {
         Files.move(Files.copy(path, path.resolveSibling("backup")), path, StandardCopyOption.REPLACE_EXISTING);
         if (neededFirst) {
             upsert(large, 2);
-            assertFails(ErrorCode.NOT_READY, "repair", () -> cluster.scan(name));
+            assertFails(ErrorCode.DAMAGED, "repair", () -> cluster.scan(name));
         }
         cluster.command("repair", name);
         if (neededFirst) {
@@ -959,6 +959,7 @@ class FollowTest {
                 .addDeletes(files.positionDeletes(Map.of(harmed, List.of(1))))
                 .commit();
         cluster.scan(name);
+        foldDeletes();
         List<Path> vectors = vectors();
         if (onlyHistoryNeedsIt) {
             source.newDelete().deleteFile(harmed).commit();
@@ -998,6 +999,7 @@ class FollowTest {
         DeleteFile deletes = files.equalityDeletes(file, List.of("id"), List.<Object[]>of(new Object[] {1}));
         source.newRowDelta().addDeletes(deletes).commit();
         assertThat(cluster.scan(name)).hasSize(4);
+        foldDeletes();
         Map<Path, byte[]> away = new HashMap<>();
         for (Path path : Stream.concat(vectors().stream(), Stream.of(pathOf(deletes.location())))
                 .toList()) {
@@ -1015,6 +1017,11 @@ class FollowTest {
         cluster.client.table(name).upkeep().repair();
 
         assertThat(cluster.scan(name, Read.latest().atSnapshot(first))).hasSize(5);
+    }
+
+    /** Settles the tail and folds the delete log into vectors. No instant is old enough to expire. */
+    private void foldDeletes() throws Exception {
+        cluster.command("clean", name);
     }
 
     /** Those of dropped tables too. */

@@ -11,7 +11,6 @@ import io.tidemark.engine.compaction.Compaction;
 import io.tidemark.engine.compaction.SmallFiles;
 import io.tidemark.engine.deletion.Deletions;
 import io.tidemark.engine.folding.Folding;
-import io.tidemark.engine.follow.DoubtedDeletes;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
@@ -30,6 +29,7 @@ import io.tidemark.engine.settling.Settling;
 import io.tidemark.engine.verify.DuplicateReport;
 import io.tidemark.store.Reserve;
 import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.state.DeleteLogRun;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Pin;
@@ -49,6 +49,8 @@ public final class TableJobs {
 
     /** No record says when cleanup last ran, so a term's first round comes after this share of the interval. */
     private static final int FIRST_CLEAN_DIVISOR = 16;
+
+    private static final int MOST_DELETES_TO_CONFIRM = 1 << 16;
 
     private final Term term;
     private final KeyIndexing keyIndexing;
@@ -173,6 +175,7 @@ public final class TableJobs {
         if (term.state().following() == null) {
             compact(Effort.BACKGROUND);
         } else {
+            settling.catchUp(term.state().instant());
             compactInBackground();
         }
     }
@@ -199,6 +202,8 @@ public final class TableJobs {
     public void clean(Retention retention, long furthestHorizon, Effort effort) {
         if (effort != Effort.BACKGROUND && term.state().following() != null) {
             // Erasure goes by vectors, and a followed table has no compaction that would bring them up to date.
+            term.lifetime()
+                    .attempt("Settling", () -> settling.catchUp(term.state().instant()));
             term.lifetime().attempt("Folding", () -> folding.review(effort));
         }
         Cleanup.Doomed doomed = markMakingRoom(retention, furthestHorizon, effort);
@@ -280,7 +285,8 @@ public final class TableJobs {
             boolean hurried = smallFiles.worthARound();
             smallFiles.noteRound();
             if (term.state().following() != null) {
-                folding.review(DoubtedDeletes.suit(term.state()) ? Effort.BACKGROUND : Effort.REQUESTED);
+                tidyIfDue();
+                folding.review(confirmsAtOnce() ? Effort.REQUESTED : Effort.BACKGROUND);
                 return;
             }
             Lifetime lifetime = term.lifetime();
@@ -306,10 +312,23 @@ public final class TableJobs {
         });
     }
 
+    /** A covering index answers with no read of a data file, which a followed table's doubt may take. So few are confirmed at once. */
+    private boolean confirmsAtOnce() {
+        TableState state = term.state();
+        return state.indexes().values().stream()
+                        .anyMatch(index -> index.maintained() && index.spec().covering())
+                && state.tail().log().runs().values().stream()
+                                .mapToLong(DeleteLogRun::deletes)
+                                .sum()
+                        <= MOST_DELETES_TO_CONFIRM;
+    }
+
     private void tidyIfDue() {
         if (tidyRounds.due(upkeepInterval())) {
             tidyRounds.run(() -> {
-                term.lifetime().attempt("Replacing lost sums", digests::replaceLostSums);
+                if (term.state().following() == null) {
+                    term.lifetime().attempt("Replacing lost sums", digests::replaceLostSums);
+                }
                 term.lifetime().attempt("Settling", settling::tidy);
             });
         }

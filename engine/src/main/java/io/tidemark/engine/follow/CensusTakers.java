@@ -37,7 +37,7 @@ record CensusTakers(NodeContext node, Workers workers, TableState state) {
     }
 
     private <R> R run(Task<R> task, TaskGroup group) {
-        return areWorkers() ? workers.runAll(List.of(task), group, () -> false).getFirst() : task.run(node);
+        return areWorkers() ? workers.runAll(List.of(task), group).getFirst() : task.run(node);
     }
 
     private int atOnce() {

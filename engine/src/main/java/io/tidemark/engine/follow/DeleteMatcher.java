@@ -103,7 +103,7 @@ final class DeleteMatcher {
                 .boxed()
                 .toList();
         long mostRows = affected.stream()
-                .mapToLong(i -> DeleteSearch.rowsToRead(targets.get(i)))
+                .mapToLong(i -> targets.get(i).file().rows())
                 .max()
                 .orElse(0);
         node.scheduler().map(affected, SourceTask.parallelReads(node, mostRows), i -> {

@@ -44,9 +44,14 @@ final class DeletedRows {
         return RoaringBitmap.or(killed.values().iterator());
     }
 
+    /** In any step, by the delete files that it removed. */
+    RoaringBitmap released() {
+        return RoaringBitmap.or(released.values().iterator());
+    }
+
     /** Without those that a removed delete file named, which were dead already. */
     RoaringBitmap newlyKilled() {
-        return RoaringBitmap.andNot(killed(), RoaringBitmap.or(released.values().iterator()));
+        return RoaringBitmap.andNot(killed(), released());
     }
 
     DeletionVector asVector(long firstInstant) {

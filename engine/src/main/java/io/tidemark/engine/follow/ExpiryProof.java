@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * can make it.
  */
 abstract sealed class ExpiryProof
-        permits RemovalInquiry.Gone, SourceChecks.Unconfirmed, Mirror.Retaken, OutdatedSnapshots.Outdated {
+        permits RemovalInquiry.Gone, SourceChecks.Unconfirmed, Retaken, OutdatedSnapshots.Outdated {
     private final Cleaned expiry;
     private final SnapshotsLost later;
 

@@ -184,8 +184,7 @@ final class FilePairs {
 
     private boolean needsRead(CompareFiles.Pair pair) {
         return pair.entry() != null
-                || (pair.held() instanceof DataFile held
-                        && (held.vector() != null || state.tail().log().hasDeletesAfter(held.foldedThrough())));
+                || (pair.held() instanceof DataFile held && state.tail().mayHaveDeletes(held, instant));
     }
 
     private CompareFiles taskFor(List<CompareFiles.Pair> pairs, Map<Integer, SourceFile> deletes, long firstNumber) {
@@ -212,7 +211,8 @@ final class FilePairs {
                         state,
                         pairs.stream()
                                 .flatMap(pair -> Stream.ofNullable(pair.held()))
-                                .toList()),
+                                .toList(),
+                        instant),
                 instant);
     }
 

@@ -66,29 +66,19 @@ public final class Follower {
     private static final int GAPS_AFTER_A_FAILED_LOOK = 5;
 
     private static final Duration LONGEST_WAIT_FOR_A_WORKER = Duration.ofSeconds(10);
-    private static final Duration LONGEST_WAIT_FOR_AN_INDEX = Duration.ofMinutes(5);
     private static final Duration PAUSE_WHILE_STUCK = Duration.ofSeconds(5);
     private static final Duration WAIT_FOR_COLUMNS = Duration.ofSeconds(5);
     private static final int ATTEMPTS = 3;
     private static final Duration LONGEST_RACE_WITH_A_CLEANUP = Duration.ofMinutes(1);
     private static final int MOST_WAITS = 1024;
 
-    /** Those who follow a large table ask for its indexes next. */
-    private static final Duration WAIT_FOR_A_BUILD = Duration.ofSeconds(20);
-
-    private static final Duration SHORT_LAG = Duration.ofSeconds(3);
-    private static final int MOST_RUNS_BEFORE_READY = 6;
-
     /** A snapshot that could not be followed. Trying again may mean reading the whole list of files, so it is paced. */
     private record Stuck(long snapshotId, TidemarkException error, long sinceNanos, Duration cost) {}
-
-    /** @param whole false while the table lacks its first deletes */
-    private record Reached(SourceHead head, boolean whole) {}
 
     private record Retake(Set<Long> fileIds, AtomicBoolean done) {}
 
     private final Term term;
-    private final SharedRuns<Reached> runs;
+    private final SharedRuns<SourceHead> runs;
     private final SourceChecks checks;
     private final ReusedNames reusedNames;
     private final OutdatedSnapshots outdated;
@@ -100,35 +90,23 @@ public final class Follower {
     private @Nullable Stuck stuck;
 
     /** The runs that callers of {@link #goOnCatchingUp} will come back for, the oldest first. */
-    private final SequencedMap<String, CompletableFuture<Reached>> waits = new LinkedHashMap<>();
+    private final SequencedMap<String, CompletableFuture<SourceHead>> waits = new LinkedHashMap<>();
 
     private volatile long progressNanos;
     private volatile long caughtUpNanos;
     private final AtomicInteger retakesWanted = new AtomicInteger();
     private final Queue<Retake> withLostDeletes = new ConcurrentLinkedQueue<>();
-    private volatile boolean firstDeletesWanted;
-
     /** A repair or a first waiting read may change the outcome of a try that got stuck. */
     private final AtomicBoolean retryAtOnce = new AtomicBoolean();
 
-    /** Callers that have missed a file while the table lacks its first deletes. Only a new take-in shows whether it was removed. */
-    private final AtomicInteger awaitingANewBeginning = new AtomicInteger();
-
-    /** Set before a run's look, since an earlier look may still have the file. */
-    private volatile boolean newBeginningWanted;
-
     private volatile @Nullable Long askedNanos;
-    private long takenInNanos;
-    private boolean lackedDeletesInThisTerm;
     private volatile long polledNanos;
     private volatile boolean lookFailed;
     private volatile boolean unnamed;
     private volatile boolean stopped;
 
     /** Null if the last run failed. */
-    private volatile @Nullable Reached reached;
-    /** It has waited for an index, and no run has been short since. */
-    private volatile boolean hasBacklog;
+    private volatile @Nullable SourceHead reached;
 
     private volatile @Nullable Findings toMend;
     private final AtomicReference<@Nullable Set<Long>> toBindAgain = new AtomicReference<>();
@@ -145,7 +123,7 @@ public final class Follower {
         this.runs = new SharedRuns<>(term.scheduler(), this::run);
         this.checks = new SourceChecks(term, this::mend);
         this.caughtUpNanos = term.scheduler().nanoTime();
-        this.takenInNanos = caughtUpNanos;
+
         this.progressNanos = caughtUpNanos - PATIENCE.toNanos();
         this.polledNanos = caughtUpNanos - Sources.GAP_WHILE_IDLE.toNanos();
     }
@@ -154,7 +132,7 @@ public final class Follower {
     public void start() {
         if (term.state().following() != null && started.compareAndSet(false, true)) {
             term.lostFiles().explainWith(this::expireIfRemoved);
-            term.backfills().followWith(this::workOffBacklog);
+
             term.lifetime()
                     .repeat(
                             "Following the source of table " + term.state().name(),
@@ -166,27 +144,18 @@ public final class Follower {
 
     /** A read's look counts as one. */
     private Duration untilNextPoll() {
-        Duration gap = hasBacklog ? Rhythm.SHORTEST_GAP : rhythm.gapOfLooks();
-        return gap.multipliedBy(lookFailed ? GAPS_AFTER_A_FAILED_LOOK : 1)
+        return rhythm.gapOfLooks()
+                .multipliedBy(lookFailed ? GAPS_AFTER_A_FAILED_LOOK : 1)
                 .minus(term.scheduler().since(polledNanos));
     }
 
-    /** A read never waits for an index, since it asks for a run of its own. */
     private void pollIfDue() {
         if (untilNextPoll().isPositive() || term.state().header().dropped()) {
             return;
         }
         polledNanos = term.scheduler().nanoTime();
         unnamed = !hasName.getAsBoolean();
-        if (unnamed) {
-            return;
-        }
-        if (!Following.lacksDeletes(term.state())
-                && mirror instanceof Mirror known
-                && known.gainsByWaiting()
-                && lag().compareTo(LONGEST_WAIT_FOR_AN_INDEX) < 0) {
-            hasBacklog = true;
-        } else {
+        if (!unnamed) {
             term.scheduler().awaitDone(runs.next(), Duration.ofDays(1));
         }
     }
@@ -197,8 +166,7 @@ public final class Follower {
         boolean indexing = term.state().indexes().values().stream()
                 .anyMatch(index -> !index.coverage().debt().isEmpty());
         return unnamed
-                || (reached instanceof Reached last
-                        && last.whole
+                || (reached != null
                         && !rhythm.isBusy()
                         && quiet.toMillis()
                                 >= (indexing
@@ -218,7 +186,7 @@ public final class Follower {
     public Optional<String> stop() {
         stopped = true;
         term.scheduler().awaitDone(runs.next(), Duration.ofDays(1));
-        return Optional.of(reached instanceof Reached last && last.whole ? last.head.mark() : "behind")
+        return Optional.of(reached instanceof SourceHead last ? last.mark() : "behind")
                 .filter(_ -> hasName.getAsBoolean());
     }
 
@@ -233,7 +201,7 @@ public final class Follower {
      * command that is {@code unavailable} would be repeated and lose its reason.
      */
     public SourceHead catchUp(Duration patience) {
-        return catchUp(runForARead(), patience);
+        return awaitRun(runForARead(), patience);
     }
 
     /**
@@ -241,7 +209,7 @@ public final class Follower {
      * progress. The next call then waits for the same run, since a new one might never end in time.
      */
     public boolean goOnCatchingUp(String wait) {
-        CompletableFuture<Reached> run;
+        CompletableFuture<SourceHead> run;
         synchronized (waits) {
             run = waits.remove(wait);
         }
@@ -249,12 +217,11 @@ public final class Follower {
                 run == null ? PATIENCE : PATIENCE.minus(term.scheduler().since(progressNanos));
         run = Objects.requireNonNullElseGet(run, this::runForARead);
         try {
-            catchUp(run, patience);
+            awaitRun(run, patience);
             return true;
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.REFUSED
                     || run.isCompletedExceptionally()
-                    || awaitsIndex()
                     || term.scheduler().since(progressNanos).compareTo(PATIENCE) >= 0) {
                 throw e;
             }
@@ -268,28 +235,13 @@ public final class Follower {
         return false;
     }
 
-    private CompletableFuture<Reached> runForARead() {
-        firstDeletesWanted = true;
+    private CompletableFuture<SourceHead> runForARead() {
+
         if (!isAwaited()) {
             retryAtOnce.set(true);
         }
         askedNanos = term.scheduler().nanoTime();
         return runs.next();
-    }
-
-    private SourceHead catchUp(CompletableFuture<Reached> run, Duration patience) {
-        long startNanos = term.scheduler().nanoTime();
-        while (true) {
-            Reached last = awaitRun(run, patience.minus(term.scheduler().since(startNanos)));
-            if (last.whole) {
-                return last.head;
-            }
-            if (term.scheduler().since(startNanos).compareTo(patience) > 0) {
-                throw ErrorCode.REFUSED.error(behind("its source's deletes wait for an index that is being built"));
-            }
-            term.awaitCondition(CHECK_INTERVAL, () -> !awaitsIndex());
-            run = runs.next();
-        }
     }
 
     private boolean isAwaited() {
@@ -328,7 +280,7 @@ public final class Follower {
         if (taken.getAsBoolean()) {
             return true;
         }
-        CompletableFuture<Reached> run = runs.next();
+        CompletableFuture<SourceHead> run = runs.next();
         while (!term.scheduler().awaitDone(run, CHECK_INTERVAL)
                 && term.lifetime().alive()) {
             if (taken.getAsBoolean()) {
@@ -338,25 +290,11 @@ public final class Follower {
         return run.state() == Future.State.SUCCESS || taken.getAsBoolean();
     }
 
-    /** An index is of no use while reads wait for what has piled up during its build. */
-    private void workOffBacklog() {
-        term.lifetime().attempt("Catching up with " + following().source(), () -> {
-            for (int i = 0; i < MOST_RUNS_BEFORE_READY && (hasBacklog || Following.lacksDeletes(term.state())); i++) {
-                catchUp(LONGEST_WAIT_FOR_AN_INDEX);
-            }
-        });
-    }
-
-    private boolean awaitsIndex() {
-        return following().unappliedKey() instanceof List<Integer> key
-                && IndexedDeletes.willServeBeforeReady(term.state(), Set.of(key));
-    }
-
-    private Reached awaitRun(Duration patience) {
+    private SourceHead awaitRun(Duration patience) {
         return awaitRun(runs.next(), patience);
     }
 
-    private Reached awaitRun(CompletableFuture<Reached> run, Duration patience) {
+    private SourceHead awaitRun(CompletableFuture<SourceHead> run, Duration patience) {
         Scheduler scheduler = term.scheduler();
         long startNanos = scheduler.nanoTime();
         long workedNanos = startNanos;
@@ -385,30 +323,8 @@ public final class Follower {
         if (term.confirmedState().retainedLives(location).findAny().isEmpty()) {
             return;
         }
-        SourceHead head = awaitRun(Following.lacksDeletes(term.state()) ? LONGEST_WAIT_FOR_AN_INDEX : PATIENCE).head;
-        if (Following.lacksDeletes(term.state())) {
-            int behind = new Lineage(head, term.state()).pending().size();
-            for (; behind > 0 && Following.lacksDeletes(term.state()) && isMissed(location); behind--) {
-                head = beginAnew().head;
-            }
-        }
+        SourceHead head = awaitRun(PATIENCE);
         new RemovalInquiry(term.node(), term.state()).prove(location, head).ifPresent(proof -> proof.expire(term));
-    }
-
-    /** Whether the table's latest instant has this file, and this server cannot see it either. */
-    private boolean isMissed(String location) {
-        TableState state = term.state();
-        return state.retainedLives(location).anyMatch(file -> !file.removed())
-                && !new RemovedFile(term.node().store(), state, location).isAsFollowed();
-    }
-
-    private Reached beginAnew() {
-        awaitingANewBeginning.incrementAndGet();
-        try {
-            return awaitRun(LONGEST_WAIT_FOR_AN_INDEX);
-        } finally {
-            awaitingANewBeginning.decrementAndGet();
-        }
     }
 
     /** Takes in afresh, with the source's deletes, the files that were restored or touched and have no digest. */
@@ -437,9 +353,6 @@ public final class Follower {
             withLostDeletes.remove(retake);
             retryAtOnce.set(true);
         }
-        if (!retake.done.get()) {
-            throw ErrorCode.NOT_READY.error(behind("it has yet to apply its source's first deletes"));
-        }
     }
 
     /** Returns once these files have the values that the source gives them. For one caller at a time. */
@@ -466,12 +379,12 @@ public final class Follower {
         term.scheduler().await(runs.next());
     }
 
-    private Reached run() {
+    private SourceHead run() {
         if (stopped) {
             throw Term.ended();
         }
-        newBeginningWanted = awaitingANewBeginning.get() > 0;
-        Reached outcome = null;
+
+        SourceHead outcome = null;
         try {
             outcome = followAndReport();
             return outcome;
@@ -482,21 +395,14 @@ public final class Follower {
         }
     }
 
-    private Reached followAndReport() {
+    private SourceHead followAndReport() {
         long startNanos = term.scheduler().nanoTime();
         try {
             SourceHead head = reachCurrent();
             report(null);
-            if (Following.lacksDeletes(term.state())) {
-                hasBacklog = true;
-                return new Reached(head, false);
-            }
             caughtUpNanos = startNanos;
-            if (lag().compareTo(SHORT_LAG) < 0) {
-                hasBacklog = false;
-            }
             checks.startIfDue(head);
-            return new Reached(head, true);
+            return head;
         } catch (TidemarkException e) {
             if (!term.lifetime().alive()) {
                 throw Term.ended();
@@ -520,9 +426,9 @@ public final class Follower {
             return head;
         }
         try {
-            mirror.respell(head, exact, head.stillHas(position) ? position : head.current());
+            mirror.spellings().respell(head, exact, head.stillHas(position) ? position : head.current());
         } catch (MissingObjectException cleanedAway) {
-            mirror.respell(head, exact, head.current());
+            mirror.spellings().respell(head, exact, head.current());
         }
         return exact;
     }
@@ -615,37 +521,26 @@ public final class Follower {
         note(notes);
         new NestedIncludes(term, head).leaveOut();
         if (following().position() == null) {
-            mirror.learnSpellings(head);
+            mirror.spellings().learn(head);
             term.record(new SourceCompared(term.state().instant()));
         }
-        if (following().position() == null || (newBeginningWanted && Following.lacksDeletes(term.state()))) {
+        if (following().position() == null) {
             mirror.takeIn(head);
-            newBeginningWanted = false;
             checks.beginFirstPause();
-            takenInNanos = term.scheduler().nanoTime();
         }
-        if (following().unappliedKey() instanceof List<Integer> key) {
-            lackedDeletesInThisTerm = true;
-            boolean due = firstDeletesWanted
-                    || IndexedDeletes.canServe(term.state(), Set.of(key))
-                    || term.scheduler().since(takenInNanos).compareTo(WAIT_FOR_A_BUILD) > 0;
-            if (!due || awaitsIndex()) {
-                return head;
-            }
-        }
+        noteSoundFirstDeletes();
         // First, since a later snapshot's deletes may need a read of those files.
         retakeWhatIsWanted(mirror, head);
         if (Following.lacksDeletes(term.state())) {
-            mirror.applyFirstDeletes(head);
+            mirror.beginAgain(head);
         }
-        noteSoundFirstDeletes();
         if (toBindAgain.get() instanceof Set<Long> fileIds) {
             mirror.bindAgain(head, fileIds);
             toBindAgain.compareAndSet(fileIds, null);
         }
         mirror.reach(head);
         if (!following().spelled()) {
-            mirror.learnSpellings(head);
+            mirror.spellings().learn(head);
         }
         if (toMend instanceof Findings findings) {
             SourceComparison census = new SourceComparison(term.node(), term.board(), term.lifetime(), term.state());
@@ -675,9 +570,7 @@ public final class Follower {
     /** A table gets its first deletes once, and an earlier release lost only those that it logged. */
     private void noteSoundFirstDeletes() {
         TableState state = term.state();
-        if (Following.hasUnprovenFirstDeletes(state)
-                && !Following.lacksDeletes(state)
-                && (lackedDeletesInThisTerm || state.tail().log().sourceKey() == null)) {
+        if (Following.hasUnprovenFirstDeletes(state) && state.tail().log().sourceKey() == null) {
             term.record(TableAltered.noting(HeaderNote.SOUND_FIRST_DELETES, true));
         }
     }

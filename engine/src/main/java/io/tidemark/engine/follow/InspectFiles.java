@@ -26,7 +26,7 @@ public record InspectFiles(
     @Override
     public NodeContext reading(NodeContext node) {
         return node.during(
-                files.size() < Mirror.FOOTERS_PER_TASK ? TakeIn.of(node.store()) : TakeIn.partOf(node.store(), true));
+                files.size() < Footers.PER_TASK ? TakeIn.of(node.store()) : TakeIn.partOf(node.store(), true));
     }
 
     @Override

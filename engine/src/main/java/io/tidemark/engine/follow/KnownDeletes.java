@@ -1,9 +1,11 @@
 package io.tidemark.engine.follow;
 
+import io.tidemark.core.Since;
 import io.tidemark.engine.liveness.FileCheck;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.Readers;
+import io.tidemark.engine.liveness.UnsettledDeletes;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
@@ -18,13 +20,20 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What a task needs of a followed table's delete log to tell all the dead rows of some files. */
-public record KnownDeletes(List<Column> key, LoggedDeletes log) {
-    /** Null if their vectors have them all. */
-    static @Nullable KnownDeletes of(TableState state, List<DataFile> files) {
+/** What a task needs of a followed table's delete log and tail to tell all the dead rows of some files. */
+public record KnownDeletes(
+        List<Column> key,
+        LoggedDeletes log,
+        @Since(6) @Nullable UnsettledDeletes tail) {
+    /** Null if their vectors have all that are dead by this instant. */
+    static @Nullable KnownDeletes of(TableState state, List<DataFile> files, long instant) {
         DeleteLog log = state.tail().log();
-        return files.stream().anyMatch(file -> log.hasDeletesAfter(file.foldedThrough()))
-                ? new KnownDeletes(state.deleteKey(), LoggedDeletes.of(log, inIdOrder(files)))
+        UnsettledDeletes tail = UnsettledDeletes.of(state, files, instant);
+        return tail != null || files.stream().anyMatch(file -> log.hasDeletesAfter(file.foldedThrough()))
+                ? new KnownDeletes(
+                        state.deleteKey(),
+                        LoggedDeletes.of(log, inIdOrder(files)).upTo(instant),
+                        tail)
                 : null;
     }
 
@@ -41,9 +50,9 @@ public record KnownDeletes(List<Column> key, LoggedDeletes log) {
             return readers.vectorsOf(files);
         }
         List<DataFile> sorted = inIdOrder(files);
-        Iterator<DeletionVector> vectors = new Liveness(readers, known.key, known.log)
-                .vectors(sorted, firstSay)
-                .iterator();
+        List<DeletionVector> settled = new Liveness(readers, known.key, known.log).vectors(sorted, firstSay);
+        Iterator<DeletionVector> vectors =
+                (known.tail == null ? settled : known.tail.addTo(settled, sorted, readers)).iterator();
         Map<Long, DeletionVector> byId = new HashMap<>();
         sorted.forEach(file -> byId.put(file.id(), vectors.next()));
         return files.stream()

@@ -7,7 +7,6 @@ import io.tidemark.engine.source.SourceFile;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.IdSet;
 import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.Provenance;
@@ -48,6 +47,7 @@ final class Round {
     private final Map<Long, Integer> removedIn = new HashMap<>();
     private final NamedChanges named;
     private LiveFiles live;
+    private boolean byName;
 
     /** @param stagedPages the first step adds their files */
     Round(TableState before, int stagedPages) {
@@ -65,23 +65,20 @@ final class Round {
 
     /** For a step that a read would take in just the same way, and so may have named. */
     void addPlainStep(Turn turn, Difference stated, Function<SourceFile, ParquetSource> footers) {
-        addStep(turn.asRecordedAfter(lastSnapshotId()), turn.sinceMillis(), stated, footers);
-        if (before.header().level() >= SnapshotsFollowed.LEVEL_OF_TAILS) {
-            steps.add(steps.removeLast().after(turn.distance()));
-        }
-    }
-
-    void addStep(
-            SourceSnapshot snapshot, long sinceMillis, Difference stated, Function<SourceFile, ParquetSource> footers) {
         live.expect(Stream.of(stated.removed(), stated.added(), stated.standing())
                 .flatMap(List::stream)
                 .map(file -> file.referenced() instanceof String name ? Provenance.locationIn(name) : file.location()));
-        Difference difference = stated.byName()
-                ? named.resolve(
-                        stated, name -> live.named(name).findFirst().map(entry -> target(entry.id(), null)), footers)
+        byName = stated.byName();
+        Difference difference = byName
+                ? named.resolve(stated, name -> live.named(name).findFirst().map(entry -> target(entry.id())), footers)
                 : stated;
-        steps.add(new SnapshotsFollowed.Step(
-                snapshot, sinceMillis, new ArrayList<>(), new ArrayList<>(), steps.isEmpty() ? stagedPages : 0));
+        SnapshotsFollowed.Step step = new SnapshotsFollowed.Step(
+                turn.asRecordedAfter(lastSnapshotId()),
+                turn.sinceMillis(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                steps.isEmpty() ? stagedPages : 0);
+        steps.add(before.header().level() >= SnapshotsFollowed.LEVEL_OF_TAILS ? step.after(turn.distance()) : step);
 
         for (SourceFile file : difference.removed()) {
             if (file.holdsRows()) {
@@ -118,7 +115,7 @@ final class Round {
     Stream<Target> targetsOf(Deletion deletion, String name, DeleteRule rule) {
         return liveAfter(deletion.step())
                 .named(name)
-                .map(entry -> target(entry.id(), null))
+                .map(entry -> target(entry.id()))
                 .filter(target -> deletion.appliesTo(target, rule));
     }
 
@@ -138,7 +135,7 @@ final class Round {
                                 : liveAfter(deletion.step())
                                         .olderThan(deletion.file(), rule)
                                         .map(LiveFiles.Entry::id))
-                        .filter(id -> deletion.appliesTo(target(id, null), rule)));
+                        .filter(id -> deletion.appliesTo(target(id), rule)));
     }
 
     /** Whether these take equality deletes away from a file that stays. Only its keys can then tell if a row lives again. */
@@ -196,26 +193,18 @@ final class Round {
 
     /** Removes a file in the last step and adds it again, with no dead rows. Returns its new id. */
     long renew(long id) {
-        Target old = target(id, null);
+        Target old = target(id);
         remove(new LiveFiles.Entry(id, old.file().source().location(), old.provenance()));
         return add(old.file().source(), old.provenance());
     }
 
-    SnapshotsFollowed change(SnapshotsFollowed.@Nullable Vectors vectors) {
-        return new SnapshotsFollowed(onlyBringsDeletes() ? List.of() : steps, vectors);
+    List<SnapshotsFollowed.Step> steps() {
+        return steps;
     }
 
-    SnapshotsFollowed withoutDeletes(List<Integer> key) {
-        return new SnapshotsFollowed(steps, null, key, null);
-    }
-
-    /** Whether it completes the instant that the table has, and so needs none of its own. */
-    boolean onlyBringsDeletes() {
-        return Following.lacksDeletes(before)
-                && before.snapshots().lastEntry().getValue().id()
-                        == steps.getLast().snapshot().id()
-                && addedIds().isEmpty()
-                && removedIn.isEmpty();
+    /** Whether it is one step {@linkplain Difference#byName by name}, which brings the whole vector of each file that it touches. */
+    boolean bringsWholeVectors() {
+        return byName && steps.size() == 1;
     }
 
     /** See {@link LiveFiles#haveAnyAddedBy}. */
@@ -243,10 +232,10 @@ final class Round {
         return IdSet.range(before.files().nextId(), withStaged.files().nextId() + newcomers.size());
     }
 
-    Target target(long id, int @Nullable [] suspects) {
+    Target target(long id) {
         int endStep = removedIn.getOrDefault(id, steps.size());
         if (newcomers.get(id) instanceof Newcomer added) {
-            return new Target(added.file, added.provenance, added.step, endStep, suspects);
+            return new Target(added.file, added.provenance, added.step, endStep, null);
         }
         Provenance provenance = withStaged.provenanceOf(id);
         return new Target(
@@ -254,7 +243,7 @@ final class Round {
                 Objects.requireNonNull(provenance),
                 id < before.files().nextId() ? -1 : 0,
                 endStep,
-                suspects);
+                null);
     }
 
     private long add(ParquetSource source, Provenance provenance) {

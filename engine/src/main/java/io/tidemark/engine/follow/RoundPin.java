@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The pin of a round that turns out to need one. */
-final class RoundPin implements AutoCloseable {
+final class RoundPin implements AutoCloseable, PlainSteps.Destination {
     private final Term term;
     private @Nullable CompletableFuture<Job> taking;
 
@@ -23,6 +23,16 @@ final class RoundPin implements AutoCloseable {
             taking = CompletableFuture.completedFuture(take(term));
         }
         return term.scheduler().await(taking);
+    }
+
+    @Override
+    public long pin() {
+        return job().pin();
+    }
+
+    @Override
+    public String name(String kind) {
+        return job().output().names(term.node(), kind).get();
     }
 
     @Override

@@ -57,7 +57,9 @@ public final class SourceComparison {
 
     /** Merges replace the delete log every few seconds, and cleanup would take what a join has stored. */
     public static boolean needsPin(TableState state, Settings settings) {
-        return !state.tail().log().runs().isEmpty() || FilePairs.joins(state, settings);
+        return !state.tail().log().runs().isEmpty()
+                || !state.tail().commits().isEmpty()
+                || FilePairs.joins(state, settings);
     }
 
     /** Empty if the source no longer has the instant's snapshot. */

@@ -20,9 +20,11 @@ import java.util.stream.Stream;
     @JsonSubTypes.Type(CompareFiles.class),
     @JsonSubTypes.Type(InspectFiles.class),
     @JsonSubTypes.Type(ListTargets.class),
-    @JsonSubTypes.Type(ReadDeletedKeys.class),
-    @JsonSubTypes.Type(DigestDeletedKeys.class),
-    @JsonSubTypes.Type(FindDeletes.class)
+    @JsonSubTypes.Type(Level5.ReadDeletedKeys.class),
+    @JsonSubTypes.Type(Level5.DigestDeletedKeys.class),
+    @JsonSubTypes.Type(Level5.FindDeletes.class),
+    @JsonSubTypes.Type(StoreDeletedKeys.class),
+    @JsonSubTypes.Type(SearchDeletes.class)
 })
 public interface SourceTask<R> extends Task<R> {
     /** See {@link SourceHead#layout}. */

@@ -182,9 +182,8 @@ final class StagedFiles implements AutoCloseable {
     }
 
     private PackedFiles pack(List<SourceFile> files, CompletableFuture<Result> task) {
-        List<ParquetSource> footers = workers.await(task, () -> false)
-                .get(InspectFiles.Inspected.class)
-                .list();
+        List<ParquetSource> footers =
+                workers.await(task).get(InspectFiles.Inspected.class).list();
         return PackedFiles.of(
                 IntStream.range(0, files.size())
                         .mapToObj(id -> new DataFile(id, footers.get(id), 0, 0, DataFile.NOT_REMOVED, 0, null))

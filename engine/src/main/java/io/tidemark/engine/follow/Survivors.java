@@ -77,6 +77,7 @@ final class Survivors {
             List<Difference> changes = changes(place, Math.min(turns.size() - 1, place + steps));
             steps = changes.isEmpty() ? steps / 2 : place == first ? MOST_STEPS : Math.min(MOST_STEPS, 2 * steps);
             knownMissing.addAll(missingIn(changes));
+            workers.noteProgress().run();
             for (Difference change : changes) {
                 place++;
                 for (SourceFile file : change.removed()) {

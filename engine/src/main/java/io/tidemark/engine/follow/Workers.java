@@ -1,6 +1,5 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
@@ -12,7 +11,6 @@ import io.tidemark.engine.task.Task;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -26,10 +24,10 @@ record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String t
     /** Closing it withdraws the tasks that are left. */
     record Begun<R>(Workers workers, List<? extends Task<R>> tasks, List<CompletableFuture<Result>> submitted)
             implements AutoCloseable {
-        List<R> results(BooleanSupplier overtaken) {
+        List<R> results() {
             return IntStream.range(0, tasks.size())
-                    .mapToObj(i -> workers.await(submitted.get(i), overtaken)
-                            .get(tasks.get(i).resultType()))
+                    .mapToObj(i ->
+                            workers.await(submitted.get(i)).get(tasks.get(i).resultType()))
                     .toList();
         }
 
@@ -49,17 +47,12 @@ record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String t
 
     /** @param small they take moments, so they run beside the workers' slots, as reads are waiting */
     <R> List<R> runAll(List<? extends Task<R>> tasks, boolean small) {
-        return runAll(tasks, small, () -> false);
+        return runAll(tasks, groupFor(small));
     }
 
-    /** Throws {@code refused} once the tasks are overtaken. */
-    <R> List<R> runAll(List<? extends Task<R>> tasks, boolean small, BooleanSupplier overtaken) {
-        return runAll(tasks, groupFor(small), overtaken);
-    }
-
-    <R> List<R> runAll(List<? extends Task<R>> tasks, TaskGroup group, BooleanSupplier overtaken) {
+    <R> List<R> runAll(List<? extends Task<R>> tasks, TaskGroup group) {
         try (Begun<R> begun = begin(tasks, group)) {
-            return begun.results(overtaken);
+            return begun.results();
         }
     }
 
@@ -80,13 +73,10 @@ record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String t
         return small ? TaskGroup.awaited() : new TaskGroup(Lane.UPKEEP, true);
     }
 
-    Result await(CompletableFuture<Result> task, BooleanSupplier overtaken) {
+    Result await(CompletableFuture<Result> task) {
         while (!scheduler.awaitDone(task, CHECK_INTERVAL)) {
             if (!lifetime.alive()) {
                 throw Term.ended();
-            }
-            if (overtaken.getAsBoolean()) {
-                throw ErrorCode.REFUSED.error("An index has become ready, and does this more cheaply");
             }
         }
         noteProgress.run();

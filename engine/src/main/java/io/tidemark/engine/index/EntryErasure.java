@@ -155,14 +155,14 @@ record EntryErasure(Term term, TableState state, Index index, Run run, Effort ef
                         0, 0, Objects.requireNonNull(file.vector()).sinceMillis()));
     }
 
-    /** No later vector may gain a delete up to it. With no delete log, a followed file's deletes go straight into its vector. */
+    /** No later vector may gain a delete up to it. Below level 6, a followed file's deletes go straight into its vector. */
     private long throughOf(DataFile file) {
         Tail tail = state.tail();
-        boolean allFolded = VectorRef.deletedAt(file) > file.foldedThrough()
+        boolean allFolded = (state.following() != null || VectorRef.deletedAt(file) > file.foldedThrough())
                 && !tail.log().hasDeletesAfter(file.foldedThrough())
                 && tail.between(tail.log().settledThrough(file), state.horizon())
                         .isEmpty();
-        return (state.following() != null && tail.log().sourceKey() == null) || allFolded
+        return allFolded
                 ? state.horizon()
                 // A rewrite may have gone further while nothing was left to fold, and those entries do not come back.
                 : Math.max(erasedOf(file).through(), Math.min(state.horizon(), file.foldedThrough()));

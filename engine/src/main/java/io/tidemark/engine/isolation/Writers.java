@@ -1,8 +1,6 @@
 package io.tidemark.engine.isolation;
 
 import io.tidemark.store.Locations;
-import io.tidemark.timeline.state.Following;
-import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -27,18 +25,9 @@ public record Writers(boolean commitHere, @Nullable String file) {
 
     public static List<Writers> of(List<TableState> tables, long nowMillis) {
         return tables.stream()
-                .filter(table -> commitsFlow(table, nowMillis) || mayMissCommits(table, nowMillis))
+                .filter(table -> commitsFlow(table, nowMillis))
                 .map(table -> new Writers(table.following() == null, newestFileInPlace(table)))
                 .toList();
-    }
-
-    /** A follower that waits for an index sees no new snapshots, just while the build loads the source's store. */
-    private static boolean mayMissCommits(TableState table, long nowMillis) {
-        boolean mayWait = Following.lacksDeletes(table)
-                || (table.following() != null
-                        && table.snapshots().size() > 1
-                        && table.indexes().values().stream().anyMatch(Index::building));
-        return mayWait && nowMillis - table.snapshots().lastEntry().getValue().timeMillis() < LONGEST_MEMORY_MILLIS;
     }
 
     /** A lone commit, such as an import, is no flow. */

@@ -146,7 +146,9 @@ public final class Liveness {
         List<FileCheck> checks = checkOffering(files, addresses);
         if (keyReads != null && checks.stream().anyMatch(check -> check.unsettled() || check.doubtCount() > 0)) {
             Set<KeyDigest> keys = sought.get();
-            checks.forEach(check -> check.presume(keys));
+            if (keys.size() == 1 || log.runs().stream().noneMatch(DeleteLogRun::byPart)) {
+                checks.forEach(check -> check.presume(keys));
+            }
             keyReads.map(
                     checks.stream()
                             .filter(check -> check.unsettled() || check.doubtCount() > 0)

@@ -7,6 +7,8 @@ import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.LoggedDeletes;
+import io.tidemark.engine.liveness.SourceScopes;
+import io.tidemark.engine.settling.RoundsWithout;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.timeline.change.DeletesMerged;
@@ -53,13 +55,36 @@ record LostDeletes(Term term, LossInquiry.Proof lost) {
         try (Job job = Job.pinned(term, Pin.Kind.SETTLE, Duration.ZERO)) {
             dropShards(job);
         }
+        if (hasLostKeys(term.state())) {
+            new RoundsWithout(term, lostKeys(term.state())).run();
+        }
+    }
+
+    private boolean hasLostKeys(TableState state) {
+        return !lostKeys(state).isEmpty();
+    }
+
+    private Set<String> lostKeys(TableState state) {
+        return new LivenessObjects(state)
+                .parts().stream()
+                        .map(part -> part.keys().slice().location())
+                        .filter(lost::covers)
+                        .collect(Collectors.toSet());
     }
 
     /** The ids of the retained files whose dead rows are not known. */
     Set<Long> harmedFiles(TableState state) {
         List<DeleteLogShard> lostShards = lostShards(state);
+        // A comparison would need the whole tail for any file that it kept and that the tail may reach.
+        boolean lostKeys = hasLostKeys(state);
+        SourceScopes scopes = SourceScopes.of(state);
         return state.retainedFiles(FileQuery.ANY)
-                .filter(file -> lostVector(file) || isInAny(lostShards, file))
+                .filter(file -> lostVector(file)
+                        || isInAny(lostShards, file)
+                        || (lostKeys
+                                && !scopes.reaching(
+                                                file.id(), state.tail().log().settledThrough(file))
+                                        .isEmpty()))
                 .map(DataFile::id)
                 .collect(Collectors.toSet());
     }

@@ -9,12 +9,15 @@ import io.tidemark.format.run.HashProbe;
 import io.tidemark.format.run.Search;
 import io.tidemark.format.run.ShardAddress;
 import io.tidemark.format.vector.DeleteLogWriter;
+import io.tidemark.timeline.state.Provenance;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -25,6 +28,13 @@ final class IndexSearch {
     private static final int PARALLEL_STEPS = 8;
 
     private static final int MOST_HELD_BY_STEP = 1 << 12;
+
+    /** The index has too many rows for each hash. */
+    static final class TooManyHits extends RuntimeException {
+        TooManyHits() {
+            super(null, null, false, false);
+        }
+    }
 
     /** Some of the distinct hashes, with the number of each. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -50,10 +60,22 @@ final class IndexSearch {
     private final long[] floors;
 
     private final int[] hits;
+
+    /** For each distinct hash, the lowest address of a row that no delete of a source applied to. */
+    private final AtomicLongArray spared;
+
+    private final AtomicLong deletesLeft;
     private final AtomicReference<CompletableFuture<Boolean>> lastToLog =
             new AtomicReference<>(CompletableFuture.completedFuture(true));
 
-    IndexSearch(NodeContext node, WriteWindow window, HashRange kept, boolean lent, DigestRows writes, HotKeys hot) {
+    IndexSearch(
+            NodeContext node,
+            WriteWindow window,
+            HashRange kept,
+            boolean lent,
+            DigestRows writes,
+            HotKeys hot,
+            long mostDeletes) {
         this.node = node;
         this.window = window;
         this.kept = kept;
@@ -64,6 +86,10 @@ final class IndexSearch {
         this.firstKeys = starts(firstWrites.length - 1, this::endOfHash);
         this.floors = new long[firstKeys.length - 1];
         this.hits = new int[floors.length];
+        long[] none = new long[window.source() == null ? 0 : floors.length];
+        Arrays.fill(none, Long.MAX_VALUE);
+        this.spared = new AtomicLongArray(none);
+        this.deletesLeft = new AtomicLong(mostDeletes);
         if (!window.catchesUp()) {
             Arrays.setAll(floors, this::floorOf);
         }
@@ -113,10 +139,16 @@ final class IndexSearch {
             floor = Math.min(
                     floor,
                     isNew(last)
-                            ? hot.floorOf(writes.digest(last), window.settledThrough())
+                            ? Math.max(
+                                    hot.floorOf(writes.digest(last), window.settledThrough()),
+                                    Address.of(firstFileOf(key), 0))
                             : Address.of(window.firstNewFile(), 0));
         }
         return floor;
+    }
+
+    private long firstFileOf(int key) {
+        return window.firstFileOf(writes, firstWrites[key], firstWrites[key + 1]);
     }
 
     private boolean isNew(int write) {
@@ -160,6 +192,9 @@ final class IndexSearch {
 
     /** Steps take turns, since the writer is not safe to share. */
     private void log(DigestRows found, DeleteLogWriter deletes) {
+        if (deletesLeft.addAndGet(-found.size()) < 0) {
+            throw new TooManyHits();
+        }
         CompletableFuture<Boolean> mine = new CompletableFuture<>();
         try {
             node.scheduler().await(Objects.requireNonNull(lastToLog.getAndSet(mine)));
@@ -177,17 +212,21 @@ final class IndexSearch {
         DigestRows found = new DigestRows();
         step.probes().run((probe, ordinal) -> {
             int number = step.numbers()[probe];
-            long address = step.files().addressOf(ordinal);
+            int file = step.files().fileOf(ordinal);
+            long address = step.files().addressOf(file, ordinal);
             if (address == RunFiles.NO_ROW || address < floors[number]) {
                 return;
             }
             // Steps may lose a count to each other, which at worst leaves a key unnoted.
             hits[number]++;
+            Provenance origin = step.files().originOf(file);
             for (int key = firstKeys[number]; key < firstKeys[number + 1]; key++) {
                 int from = firstWrites[key];
-                long instant = window.deleteOf(address, writes, from, firstWrites[key + 1]);
+                long instant = window.deleteOf(address, origin, writes, from, firstWrites[key + 1]);
                 if (instant > 0) {
                     found.add(address, instant, writes.digest(from));
+                } else if (origin != null) {
+                    spared.accumulateAndGet(number, address, Math::min);
                 }
             }
             if (found.size() >= MOST_HELD_BY_STEP) {
@@ -197,17 +236,24 @@ final class IndexSearch {
         return found;
     }
 
+    /** Once this write is settled, every row of its key below this address is dead. */
+    private long reachOf(long place, int number) {
+        return window.source() instanceof WriteWindow.Source source
+                ? Math.min(window.addressOf(place), Math.min(Address.of(source.firstUnprobed(), 0), spared.get(number)))
+                : window.addressOf(place);
+    }
+
     private void noteHotKeys() {
         for (int number = 0; number < floors.length; number++) {
             for (int key = firstKeys[number]; key < firstKeys[number + 1]; key++) {
                 int last = firstWrites[key + 1] - 1;
                 int others = Math.max(hits[number], last + 1 - firstWrites[key]) - 1;
-                if ((others > 0 || floors[number] > 0) && isNew(last)) {
+                if ((others > 0 || floors[number] > 0) && isNew(last) && firstFileOf(key) == 0) {
                     long place = writes.value(last);
                     hot.note(
                             writes.digest(last),
                             window.partOf(place).instant(),
-                            window.addressOf(place),
+                            reachOf(place, number),
                             others + 1,
                             window.settledThrough());
                 }

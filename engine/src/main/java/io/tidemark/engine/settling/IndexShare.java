@@ -3,19 +3,25 @@ package io.tidemark.engine.settling;
 import io.tidemark.engine.RunIds;
 import io.tidemark.engine.Settings;
 import io.tidemark.format.key.HashRange;
+import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.run.HashProbe;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Run;
+import io.tidemark.format.schema.Column;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.SourceKey;
 import io.tidemark.timeline.state.StoredRun;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,14 +58,48 @@ final class IndexShare {
         }
     }
 
-    /** A hash index on the record key that covers every file or has it as debt, and awaits no repair. */
+    /** The index through which the whole tail can be settled. */
     static @Nullable Index usable(TableState state) {
-        return onKey(state)
-                .filter(index -> index.maintained() && index.backfill().finished())
+        return usable(state, _ -> true);
+    }
+
+    static @Nullable Index usable(TableState state, Predicate<Index> fit) {
+        return firstUsable(forTail(state).filter(fit));
+    }
+
+    /** The first that covers every file or has it as debt, and awaits no repair. */
+    static @Nullable Index firstUsable(Stream<Index> indexes) {
+        return indexes.filter(index -> index.maintained() && index.backfill().finished())
                 .filter(index -> index.coverage().runs().values().stream()
                         .allMatch(run -> run.damaged().isEmpty()))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Whether or not they are built. A source that deletes by several keys at once has none. */
+    static Stream<Index> forTail(TableState state) {
+        if (state.following() == null) {
+            return onKey(state);
+        }
+        Collection<SourceKey> keys = state.tail().ofSource().keys().values();
+        return keys.size() == 1 ? on(keys.iterator().next().columns(), state) : Stream.empty();
+    }
+
+    /** The hash indexes that can find the rows which a source deletes by these columns, the best first. */
+    static Stream<Index> on(List<Column> key, TableState state) {
+        return state.indexes().values().stream()
+                .filter(index -> index.spec().layout() == Layout.HASH
+                        && state.tail().log().takesDeletesOn(key))
+                .filter(index -> KeyPart.of(key, index.spec().terms())
+                        .filter(part -> part.isWhole() || hasPlainKeys(state))
+                        .isPresent())
+                .sorted(Comparator.comparingInt(index -> -index.spec().terms().size()));
+    }
+
+    private static boolean hasPlainKeys(TableState state) {
+        return state.tail().commits().values().stream()
+                .flatMap(commit -> commit.parts().stream())
+                .noneMatch(KeysRef::digested);
     }
 
     static Stream<Index> onKey(TableState state) {
@@ -90,8 +130,10 @@ final class IndexShare {
 
     /** A removed file is read only at instants before its removal. A file that is left out once is never wanted again. */
     private RunFiles filesOf(Run run) {
-        return RunFiles.of(run.retaining(id -> state.retains(id)
-                && state.file(id) instanceof DataFile file
-                && state.tail().log().settledThrough(file) < file.removedAt() - 1));
+        return RunFiles.of(
+                run.retaining(id -> state.retains(id)
+                        && state.file(id) instanceof DataFile file
+                        && state.tail().log().settledThrough(file) < file.removedAt() - 1),
+                state);
     }
 }

@@ -43,7 +43,8 @@ public record KeyIndexing(Term term, Builds builds) {
     }
 
     private static Optional<IndexPlanned> planFor(TableState state, long rows, NodeContext node) {
-        if (rows < node.settings().keyIndexRows()
+        if (state.following() != null
+                || rows < node.settings().keyIndexRows()
                 || state.findIndex(NAME).isPresent()
                 || IndexShare.onKey(state).anyMatch(Index::maintained)) {
             return Optional.empty();

@@ -2,6 +2,7 @@ package io.tidemark.engine.settling;
 
 import io.tidemark.engine.job.Groups;
 import io.tidemark.format.part.KeysRef;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.tail.PartKeys;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
@@ -22,15 +23,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one round of settling does, worked out from a state alone. With a record-key index that takes time in step with the new files.
+ * What one pass of a round of settling does, worked out from a state alone. With a record-key index that takes time in step with the new files.
  *
+ * @param columns those of the keys
  * @param keys of each of the window's parts
  * @param sifted the ids of the files whose keys must be read
  * @param behind those that would have to be, and cannot
  */
 record RoundPlan(
-        long through,
         WriteWindow window,
+        List<Column> columns,
         List<KeysRef> keys,
         @Nullable Index index,
         List<Long> sifted,
@@ -38,10 +40,16 @@ record RoundPlan(
     /** Every task of a round names all its parts. */
     private static final int MOST_PARTS = 20_000;
 
-    static RoundPlan of(TableState state, long mostKeys, Predicate<DataFile> readable) {
+    /** The passes of a round. An own table has one. */
+    static List<RoundPlan> of(TableState state, long through, Predicate<DataFile> readable, Predicate<Index> fit) {
+        return state.following() == null
+                ? List.of(ofWrites(state, through, readable))
+                : new SourceRound(state, through).plans(readable, fit);
+    }
+
+    private static RoundPlan ofWrites(TableState state, long through, Predicate<DataFile> readable) {
         Tail tail = state.tail();
         DeleteLog log = tail.log();
-        long through = reach(state, mostKeys);
         Predicate<DataFile> unsettled =
                 file -> !tail.between(log.settledThrough(file), Math.min(through, file.removedAt() - 1))
                         .isEmpty();
@@ -66,13 +74,33 @@ record RoundPlan(
                 : newFiles.getFirst().id();
         List<PartKeys> parts = tail.keysBetween(exceptions.values().stream().reduce(log.through(), Math::min), through);
         return new RoundPlan(
-                through,
                 new WriteWindow(
-                        state.paths(), place(parts, newFiles, firstNewFile), log.through(), firstNewFile, exceptions),
+                        state.paths(),
+                        place(parts, newFiles, firstNewFile),
+                        log.through(),
+                        firstNewFile,
+                        exceptions,
+                        null),
+                state.schema().keyColumns(),
                 parts.stream().map(PartKeys::keys).toList(),
                 index,
                 uncovered.getOrDefault(true, List.of()),
                 behind);
+    }
+
+    /** Null if the index has the hashes of whole keys, or if there is none. */
+    @Nullable
+    KeyPart hashed() {
+        return window.source() == null || index == null
+                ? null
+                : KeyPart.of(columns, index.spec().terms())
+                        .filter(part -> !part.isWhole())
+                        .orElse(null);
+    }
+
+    /** A source's deletes kill no rows of their own. */
+    boolean hasWork() {
+        return !keys.isEmpty() && (window.source() == null || index != null || !sifted.isEmpty());
     }
 
     long keyCount() {
@@ -98,7 +126,7 @@ record RoundPlan(
         return file.addedAt() > tail.log().through() && tail.commits().containsKey(file.addedAt());
     }
 
-    private static Stream<DataFile> retained(TableState state, Set<Long> ids) {
+    static Stream<DataFile> retained(TableState state, Set<Long> ids) {
         return ids.stream().filter(state::retains).map(id -> Objects.requireNonNull(state.file(id)));
     }
 
@@ -126,8 +154,8 @@ record RoundPlan(
         return placed;
     }
 
-    /** At least one commit. */
-    private static long reach(TableState state, long mostKeys) {
+    /** The instant through which the next round goes. That takes at least one commit. */
+    static long reach(TableState state, long mostKeys) {
         long settled = state.tail().log().through();
         long keys = 0;
         int commits = 0;

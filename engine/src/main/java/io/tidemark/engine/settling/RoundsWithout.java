@@ -5,31 +5,34 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.part.KeysRef;
-import io.tidemark.format.vector.DeleteLogShard;
-import io.tidemark.timeline.change.DeletesLogged;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
 import java.time.Duration;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.pcollections.TreePMap;
 
 /** Settles the tail as if some key sets, which have been given up, were empty, until it has let go of them. */
 public record RoundsWithout(Term term, Set<String> lost) {
     public void run() {
         RangeOwners keepers = new RangeOwners(term);
+        Set<Long> unfit = new HashSet<>();
+        Predicate<DataFile> readable = _ -> true;
         while (term.confirmedState().tail().commits().values().stream()
                 .flatMap(commit -> commit.parts().stream())
                 .anyMatch(this::isLost)) {
             try (Job job = Job.pinned(term, Pin.Kind.LOG, Duration.ZERO)) {
-                RoundPlan plan =
-                        RoundPlan.of(without(job.snapshot()), term.settings().taskRows(), _ -> true);
-                List<DeleteLogShard> deletes =
-                        plan.keys().isEmpty() ? List.of() : new RoundSteps(term, job, keepers, plan).run();
-                if (deletes != null) {
-                    job.await(job.record(new DeletesLogged(job.pin(), plan.through(), plan.behind(), deletes)));
-                }
+                var _ = RoundSteps.settle(
+                        term,
+                        job,
+                        keepers,
+                        unfit,
+                        without(job.snapshot()),
+                        term.settings().taskRows(),
+                        readable);
             } catch (TidemarkException e) {
                 // An ordinary round has come first.
                 if (e.code() != ErrorCode.REFUSED) {

@@ -2,6 +2,7 @@ package io.tidemark.engine.settling;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.tidemark.core.CacheKey;
+import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.task.Output;
@@ -17,18 +18,27 @@ import io.tidemark.timeline.state.DataFile;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in for the record-key index where it does not cover some files: reads their keys, and divides by hash those
  * that a write of the round may have. Each is a row of {@link DigestRows}: the hash, the address and the digest.
  *
  * @param keys how many writes there are at most
+ * @param hashed as for {@link ShuffleKeys}
  */
 @JsonTypeName("SiftFiles")
 public record ScanUnindexedKeys(
-        List<Column> keyColumns, List<DataFile> files, ShuffledRows writes, long keys, int ranges, Output output)
+        List<Column> keyColumns,
+        List<DataFile> files,
+        ShuffledRows writes,
+        long keys,
+        int ranges,
+        Output output,
+        @Since(6) @Nullable KeyPart hashed)
         implements StorageTask<ShuffledRows>, WritingTask<ShuffledRows> {
     private static final int PARALLEL_READS = 8;
     private static final int MOST_ROWS_HELD = 1 << 19;
@@ -76,9 +86,17 @@ public record ScanUnindexedKeys(
             node.scheduler().giveWay();
             DigestRows passed = new DigestRows();
             int[] offsets = batch.offsets();
-            for (int row : KeyHash.passing(batch, filter::mayContain)) {
+            IntToLongFunction hashOf = row -> hashed == null
+                    ? KeyHash.of(batch.bytes(), offsets[row], offsets[row + 1])
+                    : hashed.hashOf(batch.bytes(), offsets[row], offsets[row + 1]);
+            int[] rows = hashed == null
+                    ? KeyHash.passing(batch, filter::mayContain)
+                    : IntStream.range(0, batch.count())
+                            .filter(row -> filter.mayContain(hashOf.applyAsLong(row)))
+                            .toArray();
+            for (int row : rows) {
                 passed.add(
-                        KeyHash.of(batch.bytes(), offsets[row], offsets[row + 1]),
+                        hashOf.applyAsLong(row),
                         Address.of(file.id(), rowsBefore[0] + row),
                         KeyDigest.of(batch.bytes(), offsets[row], offsets[row + 1]));
             }

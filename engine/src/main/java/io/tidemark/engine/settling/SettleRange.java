@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kept holds the range. The same worker gets it in every round, and keeps that part of the index on its disk.
  * @param lent that worker is restarting, so this one makes no copy
+ * @param mostInDoubt 0 for no limit. An index on part of a key may have far more rows for a hash than the key has.
  */
 public record SettleRange(
         WriteWindow window,
@@ -34,7 +35,8 @@ public record SettleRange(
         List<Slice> sifted,
         List<ProbedRun> runs,
         Output output,
-        @Since(6) boolean lent)
+        @Since(6) boolean lent,
+        @Since(6) long mostInDoubt)
         implements WritingTask<SettleRange.Done> {
     private static final int PARALLEL_READS = 16;
 
@@ -50,7 +52,10 @@ public record SettleRange(
             List<ShardAddress> shards) {}
 
     /** @param lacksFiles nothing was done, and the task is to be sent again with the files of all its runs */
-    record Done(@JsonProperty("deaths") List<DeleteLogShard> deletes, boolean lacksFiles) {}
+    record Done(
+            @JsonProperty("deaths") List<DeleteLogShard> deletes,
+            boolean lacksFiles,
+            @Since(6) boolean tooManyHits) {}
 
     private record FilesKey(Slice origin) implements CacheKey {}
 
@@ -61,7 +66,7 @@ public record SettleRange(
                 .filter(Objects::nonNull)
                 .toList();
         if (files.size() < runs.size()) {
-            return new Done(List.of(), true);
+            return new Done(List.of(), true, false);
         }
         DigestRows all =
                 DigestRows.join(node.scheduler().map(writes, PARALLEL_READS, slice -> ShuffledRows.read(slice, node)));
@@ -74,10 +79,21 @@ public record SettleRange(
                     .forEach(rows -> supersedeSifted(sorted, rows, deletes));
         }
         if (!runs.isEmpty()) {
-            new IndexSearch(node, window, kept, lent, sorted, HotKeys.of(window.table(), output, node.cache()))
-                    .find(runs, files, deletes);
+            try {
+                new IndexSearch(
+                                node,
+                                window,
+                                kept,
+                                lent,
+                                sorted,
+                                HotKeys.of(window.table(), output, node.cache()),
+                                mostInDoubt == 0 ? Long.MAX_VALUE : mostInDoubt)
+                        .find(runs, files, deletes);
+            } catch (IndexSearch.TooManyHits _) {
+                return new Done(List.of(), false, true);
+            }
         }
-        return new Done(deletes.finish(), false);
+        return new Done(deletes.finish(), false, false);
     }
 
     @Override
@@ -115,7 +131,8 @@ public record SettleRange(
             long hash = rows.key(row);
             for (int from = sorted.firstFrom(hash), to; from < sorted.size() && sorted.key(from) == hash; from = to) {
                 to = sorted.endOfDigest(from);
-                long instant = window.deleteOf(rows.value(row), sorted, from, to);
+                long instant =
+                        window.deleteOf(rows.value(row), window.originOfSifted(rows.value(row)), sorted, from, to);
                 if (instant > 0 && sorted.digest(from).equals(rows.digest(row))) {
                     deletes.add(rows.value(row), instant, KeyDigest.NONE);
                 }

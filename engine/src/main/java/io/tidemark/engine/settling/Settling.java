@@ -8,8 +8,6 @@ import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.engine.verify.DuplicateReport;
-import io.tidemark.format.vector.DeleteLogShard;
-import io.tidemark.timeline.change.DeletesLogged;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.Event;
@@ -19,9 +17,12 @@ import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
 import io.tidemark.timeline.state.TailCommit;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,9 @@ public final class Settling {
     private final KeyIndexing keyIndexing;
     private final RangeOwners keepers;
     private final AtomicInteger requests = new AtomicInteger();
+    /** See {@link RoundSteps}. */
+    private final Set<Long> unfit = ConcurrentHashMap.newKeySet();
+
     private volatile long lastRoundNanos;
 
     /** A round is lost with its term. So the first is half as large for each term that finished none, and a success doubles the next. */
@@ -119,7 +123,7 @@ public final class Settling {
     /** Whether a round reads little beside its own keys. */
     public boolean quick() {
         TableState state = term.state();
-        Index index = IndexShare.usable(state);
+        Index index = indexIn(state);
         long sifted = index == null
                 ? state.files().stored().rows()
                 : index.coverage().debt().stream()
@@ -186,7 +190,7 @@ public final class Settling {
         TableState state = term.state();
         Settings settings = term.settings();
         long sure = effort == Effort.BACKGROUND || wary ? provenKeys : Long.MAX_VALUE;
-        if (IndexShare.usable(state) != null) {
+        if (indexIn(state) != null) {
             return Math.min(sure, longestIndexedRound(settings));
         }
         long worthTheReading = state.files().stored().rows() / settings.settleRowsPerKey();
@@ -246,7 +250,7 @@ public final class Settling {
 
     private static boolean indexIsComing(TableState state) {
         return IndexShare.usable(state) == null
-                && IndexShare.onKey(state).anyMatch(index -> index.building() && index.maxRowsPerSecond() == 0);
+                && IndexShare.forTail(state).anyMatch(index -> index.building() && index.maxRowsPerSecond() == 0);
     }
 
     /** The first round through a new index reads all of it, and would take the cores from a build that ran beside it. */
@@ -290,14 +294,14 @@ public final class Settling {
     /** Returns false if it gave up reading the table's keys, because an index has come that makes this needless. */
     private boolean attempt(Effort effort) {
         try (Job job = Job.pinned(term, Pin.Kind.LOG, effort.patience())) {
-            RoundPlan plan = RoundPlan.of(job.snapshot(), mostKeys(effort), file -> !unreadable.has(file));
-            List<DeleteLogShard> deletes =
-                    plan.keys().isEmpty() ? List.of() : new RoundSteps(term, job, keepers, plan).run();
-            if (deletes != null) {
-                job.await(job.record(new DeletesLogged(job.pin(), plan.through(), plan.behind(), deletes)));
-                provenKeys = Math.max(provenKeys, 2 * plan.keyCount());
-            }
-            return deletes != null;
+            OptionalLong settled = RoundSteps.settle(
+                    term, job, keepers, unfit, job.snapshot(), mostKeys(effort), file -> !unreadable.has(file));
+            settled.ifPresent(keys -> provenKeys = Math.max(provenKeys, 2 * keys));
+            return settled.isPresent();
         }
+    }
+
+    private @Nullable Index indexIn(TableState state) {
+        return IndexShare.usable(state, index -> !unfit.contains(index.id()));
     }
 }

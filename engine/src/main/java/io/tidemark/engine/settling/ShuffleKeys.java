@@ -2,6 +2,7 @@ package io.tidemark.engine.settling;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Readers;
@@ -20,14 +21,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first step of a round: reads some of its commits' keys, once for all workers, and divides them by hash. Of a key's writes
  * in one part only the last goes on, so a hot key cannot overfill its range.
+ *
+ * @param hashed what gives a key its hash; null for all of it
  */
 @JsonTypeName("DealKeys")
-public record ShuffleKeys(List<Stretch> stretches, int ranges, Output output)
-        implements StorageTask<ShuffleKeys.Done>, WritingTask<ShuffleKeys.Done> {
+public record ShuffleKeys(
+        List<Stretch> stretches,
+        int ranges,
+        Output output,
+        @Since(6) @Nullable KeyPart hashed) implements StorageTask<ShuffleKeys.Done>, WritingTask<ShuffleKeys.Done> {
     private static final int PARALLEL_READS = 32;
 
     /** Some keys of the window's part with this number. */
@@ -75,8 +82,19 @@ public record ShuffleKeys(List<Stretch> stretches, int ranges, Output output)
         return Done.class;
     }
 
-    private static DigestRows read(Stretch stretch, KeySetReader keySets) {
+    private DigestRows read(Stretch stretch, KeySetReader keySets) {
         DigestRows writes = new DigestRows();
+        if (hashed != null) {
+            keySets.forEachKey(
+                    stretch.keys(),
+                    stretch.from(),
+                    stretch.to(),
+                    (position, bytes, start, end) -> writes.add(
+                            hashed.hashOf(bytes, start, end),
+                            Address.of(stretch.number(), position),
+                            KeyDigest.of(bytes, start, end)));
+            return writes;
+        }
         keySets.forEachDigest(
                 stretch.keys(),
                 stretch.from(),

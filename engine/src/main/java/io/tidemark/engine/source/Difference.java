@@ -22,6 +22,12 @@ public record Difference(List<SourceFile> added, List<SourceFile> removed, List<
         return added.size() + removed.size() + standing.size();
     }
 
+    /** How many more data files there are afterwards. */
+    public long growth() {
+        return added.stream().filter(SourceFile::holdsRows).count()
+                - removed.stream().filter(SourceFile::holdsRows).count();
+    }
+
     /** Each item of {@code taken} cancels one of {@code all}, since a table may list a file twice. */
     public static <A, B> List<A> minus(List<A> all, Function<A, ?> key, List<B> taken, Function<B, ?> takenKey) {
         Map<Object, Integer> counts = new HashMap<>();

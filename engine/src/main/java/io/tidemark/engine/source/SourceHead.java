@@ -120,6 +120,11 @@ public interface SourceHead {
      */
     String layout(boolean spelled);
 
+    /** The layout by which a table that follows the source reads it. */
+    default String layoutFor(TableState state) {
+        return layout(Objects.requireNonNull(state.following()).spelled());
+    }
+
     /** Of the main branch. */
     SourceSnapshot current();
 

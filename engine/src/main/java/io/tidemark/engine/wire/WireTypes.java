@@ -38,7 +38,7 @@ import io.tidemark.engine.deletion.KillMatches;
 import io.tidemark.engine.folding.FoldDeletes;
 import io.tidemark.engine.folding.MergeDeletes;
 import io.tidemark.engine.follow.JoinDeletedKeys;
-import io.tidemark.engine.follow.ProbeDeletedKeys;
+import io.tidemark.engine.follow.Level5;
 import io.tidemark.engine.follow.SourceTask;
 import io.tidemark.engine.index.IndexGaps;
 import io.tidemark.engine.lookup.FetchRows;
@@ -65,7 +65,7 @@ public final class WireTypes implements Smile.Subtypes {
             IndexFiles.class,
             IndexRows.class,
             SourceTask.class,
-            ProbeDeletedKeys.class,
+            Level5.ProbeDeletedKeys.class,
             JoinDeletedKeys.class,
             MergeRange.class,
             IndexGaps.class,

@@ -27,7 +27,7 @@ final class FollowMutations {
                             "resting-followed-mark",
                             "A table rests with the mark of the look that it has followed",
                             "Take that of a new look",
-                            new Edit("Follower", "last.head.mark()", "look().mark()"))
+                            new Edit("Follower", "last.mark()", "look().mark()"))
                     .after(
                             new Edit(
                                     "RandomRun",
@@ -52,15 +52,15 @@ final class FollowMutations {
                                     "SnapshotsFollowed",
                                     ": vectors.firstInstant - 1",
                                     ": Math.max(draft.before.instant(), vectors.firstInstant - 1)"))
-                    .after(new Edit("Mirror", "FIRST_LEAD = 1_000;", "FIRST_LEAD = 1;")),
+                    .after(
+                            new Edit("Level5", "FIRST_LEAD = 1_000;", "FIRST_LEAD = 1;"),
+                            new Edit(
+                                    "Recorder", "state.header().level() >= SnapshotsFollowed.LEVEL_OF_TAILS", "false")),
             new Mutation(
                     "follow-standing-deletes",
                     "Deletes that came during a rewrite apply to its output",
                     "Apply only the deletes of the same snapshot",
-                    new Edit(
-                            "follow/Deletion",
-                            "case STANDING -> target.firstStep() == step;",
-                            "case STANDING -> false;")),
+                    new Edit("EqualityDeletes", "rule.applies(deletes, file.location(), file.provenance())", "false")),
             new Mutation(
                     "follow-counts",
                     "A file's footer says how many rows it has",
@@ -104,9 +104,22 @@ final class FollowMutations {
                             "")),
             new Mutation(
                     "follow-removed-deletes",
-                    "A removed delete file makes the follower compare the whole snapshot",
+                    "A step that takes equality deletes away from a file is not plain",
                     "Ignore it",
-                    new Edit("FindDeletes", "found.get(i).mayRevive()", "false")),
+                    new Edit("PlainSteps", "!round.freesAFile(deletions, rule) &&", "")),
+            new Mutation(
+                    "follow-removed-positions",
+                    "A step that takes a row's position delete away is not plain",
+                    "Log what it adds",
+                    new Edit("PlainSteps", "file.getValue().mayRevive()", "false")),
+            new Mutation(
+                    "follow-vector-rows",
+                    "A Delta file's count of dead rows includes those that are only in the log",
+                    "Go by its own vector",
+                    new Edit(
+                            "NamedChanges",
+                            "vectorRows.getOrDefault(held.file().id(), held.file().deadRows())",
+                            "held.file().deadRows()")),
             new Mutation(
                     "follow-restated-file",
                     "A Delta commit may add a file that the table already has",
@@ -124,53 +137,112 @@ final class FollowMutations {
                     "follow-renewal",
                     "A file in which a row lives again gets a new id",
                     "Keep its id, and replace its vector",
-                    new Edit("Mirror", "renewed.put(id, round.renew(id))", "renewed.put(id, id)")),
+                    new Edit("WorkerDeletes", "renewed.put(id, round.renew(id))", "renewed.put(id, id)")),
             new Mutation(
                     "follow-unindexed-files",
-                    "Equality deletes that go through an index still scan the files of their own round",
+                    "Settling through an index still reads the files that are its debt",
                     "Trust the index alone",
                     new Edit(
-                            "DeleteSearch",
-                            "? round.addedIds().stream()",
-                            "? round.addedIds().stream().filter(id -> deletion.role() != Deletion.Role.ADDED)")),
+                            "SourceRound",
+                            "RoundPlan.retained(state, index.coverage().debt())",
+                            "Stream.<DataFile>empty()"),
+                    new Edit(
+                            "SourceRound",
+                            "import java.util.List;",
+                            "import java.util.List; import java.util.stream.Stream;")),
             new Mutation(
-                    "follow-doubts",
-                    "A row that only shares its hash with a deleted key lives",
-                    "Log every hit as certain",
-                    new Edit("DoubtedDeletes", "deletion.step(), key)", "deletion.step(), KeyDigest.NONE)")),
+                    "tail-sequence",
+                    "A deleted key spares the files whose sequence number is not below its own",
+                    "Go by the order of the log",
+                    new Edit("DeleteScope", "&& file.sequence() < sequence", "")),
+            new Mutation(
+                    "tail-partition",
+                    "A deleted key counts only in its partition",
+                    "Apply it in all",
+                    new Edit("DeleteScope", "(partition == null || partition.equals(file.partition()))", "true")),
+            new Mutation(
+                    "tail-later-files",
+                    "A deleted key spares the files that came later, since the source may have dropped it by then",
+                    "Go by sequence numbers alone",
+                    new Edit("DeleteScope", "&& fileId < toFile", ""),
+                    new Edit(
+                            "SnapshotsFollowed",
+                            "some.standing ? firstNewFile : 0, draft.files.nextId(),",
+                            "some.standing ? firstNewFile : 0, Long.MAX_VALUE >> 33,")),
+            new Mutation(
+                    "tail-key-columns",
+                    "Each set of columns that the tail has is read",
+                    "Read only the first",
+                    new Edit(
+                            "FileCheck",
+                            "otherKeys = Stream.concat(otherKeys.stream(), Stream.of(reach)).toList();",
+                            "")),
+            new Mutation(
+                    "tail-departed-files",
+                    "A removed file keeps its sequence number and partition while the tail may reach it",
+                    "Forget them with its removal",
+                    new Edit("SourceTail", "keys.isEmpty() ? departed :", "true ? departed :")),
+            new Mutation(
+                    "tail-step-instants",
+                    "A logged position delete has the instant of its own step",
+                    "Give all that of the record's first",
+                    new Edit("DeleteLogShard", "instants.get(Math.toIntExact(stored))", "instants.get(0)")),
+            new Mutation(
+                    "tail-in-comparisons",
+                    "A comparison with the source counts the rows that the tail kills",
+                    "Go by the vectors and the log",
+                    new Edit("KnownDeletes", "known.tail == null ?", "true ?")),
+            new Mutation(
+                    "tail-one-doubted-key",
+                    "The delete log has doubts on one set of columns at a time",
+                    "Log those of any",
+                    new Edit(
+                            "DeleteLog",
+                            "runs.values().stream().allMatch(DeleteLogRun::certain) || isOn(key)",
+                            "true")),
+            new Mutation(
+                    "tail-part-of-a-key",
+                    "A lookup of several keys presumes nothing of a doubt from an index on part of the key",
+                    "Take its row to have the key",
+                    new Edit("Liveness", "keys.size() == 1 ||", "true ||")),
+            new Mutation(
+                    "tail-erased-entries",
+                    "A followed file's entries are erased only as far as it is folded",
+                    "Erase up to the horizon",
+                    new Edit("EntryErasure", "return allFolded", "return state.following() != null || allFolded")),
             new Mutation(
                     "follow-logged-deletes",
-                    "A follower's new vector has the logged deletes of its file",
-                    "Start from the old vector alone",
-                    new Edit("FindDeletes", "KnownDeletes.vectors( logged,", "KnownDeletes.vectors(null,")),
+                    "A comparison counts the logged deletes of a file",
+                    "Go by its vector alone",
+                    new Edit("SearchDeletes", "KnownDeletes.vectors(known,", "KnownDeletes.vectors(null,")),
             new Mutation(
-                    "follow-late-fold",
-                    "A fold does not replace a vector that the follower has written meanwhile",
-                    "Replace it",
-                    new Edit("VectorsGrown", "file.foldedThrough() > through", "false")),
+                            "follow-late-fold",
+                            "A fold does not replace a vector that the follower has written meanwhile, as it does below level 6",
+                            "Replace it",
+                            new Edit("VectorsGrown", "file.foldedThrough() > through", "false"),
+                            new Edit("VectorsGrown", "&& file.deadRows() > vector.deadRows()", "&& false"))
+                    .shownBy("MovedVectorTest"),
             new Mutation(
                     "follow-sought-keys",
                     "A lookup takes a row to have the sought key only if no other sought key has that hash",
                     "Take it so for every key",
                     new Edit("KeyRanges", "keys.size() == 1", "true")),
             new Mutation(
-                    "follow-hot-keys",
-                    "A hot key's last delete spares the log only the files to which it applied",
-                    "Spare it all older files",
-                    new Edit(
-                            "DoubtedDeletes",
-                            "&& rule.applies(earlier.deletes, target.file().source().location(), target.provenance())",
-                            "")),
-            new Mutation(
                     "follow-hot-floor",
                     "A hot key is still sought in the files that its last delete spared",
                     "Seek it only in later files",
-                    new Edit("DoubtedDeletes", "firstSpared.getOrDefault(keys.key(row), fileIds)", "fileIds")),
+                    new Edit("IndexSearch", "spared.accumulateAndGet(number, address, Math::min);", "")),
             new Mutation(
-                    "follow-first-deletes",
-                    "A table is not read before it has its first snapshot's deletes",
-                    "Read it",
-                    new Edit("TableState", "Following.lacksDeletes(this)", "false")),
+                    "follow-hot-debt",
+                    "And in those that the index did not cover then",
+                    "Seek it only in later files",
+                    new Edit("IndexSearch", "Address.of(source.firstUnprobed(), 0)", "Long.MAX_VALUE")),
+            new Mutation(
+                            "follow-first-deletes",
+                            "A table that an earlier release left without its first deletes is not read",
+                            "Read it",
+                            new Edit("TableState", "Following.lacksDeletes(this)", "false"))
+                    .shownBy("FollowedUpsertsTest#anInstantThatAnEarlierRelease*"),
             new Mutation(
                             "follow-new-beginning",
                             "Instants that never got their deletes expire",
@@ -179,7 +251,7 @@ final class FollowMutations {
                                     "SnapshotsFollowed",
                                     "isEmpty() || Following.lacksDeletes(draft.before)",
                                     "isEmpty()"))
-                    .after(new Edit("Follower", "&& isMissed(location)", "")),
+                    .shownBy("FollowedUpsertsTest#anInstantThatAnEarlierRelease*"),
             new Mutation(
                     "follow-every-survivor",
                     "A snapshot is passed over only for a fault of its own",

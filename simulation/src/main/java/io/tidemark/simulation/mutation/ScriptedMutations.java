@@ -138,7 +138,7 @@ final class ScriptedMutations {
                             "follow-ahead-of-a-cleanup",
                             "A snapshot that was read ahead is recorded only once the source has lost all before it",
                             "Record it at once",
-                            new Edit("Mirror", "beforeRecording.run();", ""))
+                            new Edit("Recorder", "ownCheck.run();", ""))
                     .shownBy("OutrunFollowerTest#gettingAhead*"),
             new Mutation(
                             "deletes-read-back",

@@ -75,7 +75,12 @@ public final class SourceWriter {
             case 15 -> optimize(someOf(data));
             case 16 -> source.vacuumAllBut(dice.among(1, 3));
             case 17 -> source.cleanLogOfAllBut(dice.among(1, 3));
-            default -> source.expireAllBut(dice.among(1, 1, 3));
+            default -> {
+                if (dice.chance(0.3)) {
+                    dropSpentDeletes(data);
+                }
+                source.expireAllBut(dice.among(1, 1, 3));
+            }
         }
         world.note(() -> "the source is at " + source.current().snapshot());
     }
@@ -91,6 +96,13 @@ public final class SourceWriter {
     /** By the first column, from now on. */
     public void upsert() {
         keyWidths = List.of(1);
+        sequence++;
+        write(true);
+    }
+
+    /** By the first two columns, from now on. */
+    public void upsertByTwoColumns() {
+        keyWidths = List.of(2);
         sequence++;
         write(true);
     }
@@ -231,6 +243,19 @@ public final class SourceWriter {
             gone.add(rowsOf(file).get(position));
         }
         commit(added, removed, gone, rows);
+    }
+
+    /** Removes the equality deletes that kill no row any more, whether or not they still apply to a file. */
+    private void dropSpentDeletes(List<SourceFile> data) {
+        List<SourceFile> spent = source.current()
+                .files()
+                .filter(SourceFile::deletesByEquality)
+                .filter(deletes -> data.stream()
+                        .filter(file -> file.provenance().sequence()
+                                < deletes.provenance().sequence())
+                        .allMatch(file -> liveIn(file).size() == rowsOf(file).size()))
+                .toList();
+        commit(List.of(), spent, List.of(), List.of());
     }
 
     private void optimize(List<SourceFile> files) {

@@ -4,23 +4,33 @@ import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.command.Leadership;
-import io.tidemark.engine.isolation.Writers;
+import io.tidemark.engine.command.Repair;
+import io.tidemark.engine.command.Settle;
+import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.Count;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.repair.NewDeletes;
+import io.tidemark.engine.source.SourceFile;
+import io.tidemark.engine.source.SourceHead;
+import io.tidemark.engine.source.SourceReader;
 import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
+import io.tidemark.store.Twins;
+import io.tidemark.timeline.change.FollowingBegun;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.LevelRaised;
+import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.change.SourceCompared;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.state.DataFile;
@@ -83,6 +93,11 @@ class FollowedUpsertsTest {
             upsert(story, writer);
 
             assertThat(loggedDeletes(story)).isBetween(7L, 8L);
+            // A server that has not heard of the round would begin its lookup on the tail.
+            story.cluster.servers().forEach(server -> {
+                story.client.through(server);
+                story.client.table();
+            });
 
             assertThat(story.equalTo("id", "p0")).hasSize(1);
             assertThat(reads).isEmpty();
@@ -90,22 +105,23 @@ class FollowedUpsertsTest {
     }
 
     @Test
-    void noScanBeginsByItselfWhileTheIndexIsBuilt() {
+    void snapshotsAreRecordedDuringABuildAndNoScanBegins() {
         tell((story, writer) -> {
-            upsertOneRow(writer);
-            story.client.execute(new FollowCommand.CatchUp());
             Hold build = story.hold(Story.workerStores(".run"));
             story.plan(Layout.HASH, "id");
             story.reach(build);
-            long followed = story.state().snapshots().lastKey();
             upsertOneRow(writer);
-            story.client.process().sleep(Duration.ofMillis(1500));
-            assertThat(story.state().snapshots().lastKey()).isEqualTo(followed);
+            story.await("the record", () -> story.state().tail().keyCount() == 1);
+            story.client.process().sleep(Duration.ofSeconds(5));
+            assertThat(story.state().tail().keyCount()).isEqualTo(1);
 
             build.release();
             story.awaitIndexes();
-            assertThat(story.state().snapshots().lastKey())
-                    .isStrictlyBetween(followed, story.state().index("id").outcome());
+
+            assertThat(story.state().tail().keyCount())
+                    .as("ready waits for no settling")
+                    .isEqualTo(1);
+            assertThat(story.equalTo("id", "p0")).hasSize(1);
         });
     }
 
@@ -113,11 +129,15 @@ class FollowedUpsertsTest {
     void aTakeInLeavesTheKeysForTheBuildToRead() {
         tell(this::upsertOneRow, (story, _) -> {
             long takenIn = story.state().instant();
-            assertThat(Following.lacksDeletes(story.state())).isTrue();
+            assertThat(story.state().tail().keyCount()).isEqualTo(1);
             story.build(Layout.HASH, "id");
+            assertThat(story.equalToAt(takenIn, "id", "p0")).hasSize(1);
 
+            List<Call> reads = readsOfPresentFiles(story);
+            settle(story);
+
+            assertThat(reads).isEmpty();
             assertThat(loggedDeletes(story)).isEqualTo(1);
-            assertThat(story.state().retainedFiles(FileTrait.WITH_VECTOR)).isEmpty();
             assertThat(story.equalToAt(takenIn, "id", "p0")).hasSize(1);
         });
     }
@@ -133,96 +153,154 @@ class FollowedUpsertsTest {
     }
 
     @Test
-    void anInstantThatNeverGotItsDeletesExpiresWhenTheTableBeginsAnew() {
-        tell(this::upsertOneRow, (story, writer) -> {
+    void anInstantThatAnEarlierReleaseLeftWithoutItsDeletesIsNeverRead() {
+        tellOfMissingDeletes((story, _) -> {
             long takenIn = story.state().instant();
             assertThat(Following.lacksDeletes(story.state())).isTrue();
-            writer.appendForNow();
 
-            // The file comes back, so nothing else makes the first snapshot expire.
-            story.cluster.faults().hide(story.state().file(0).source().location(), Duration.ofSeconds(3));
-            Hold workers = story.hold(
-                    call -> call.from().startsWith("worker") && call.subject().startsWith("s3://lake/"));
-            story.cluster.world().after(Duration.ofSeconds(3), workers::release);
-            story.client.execute(new FollowCommand.ExplainLostFile(
-                    story.state().file(0).source().location()));
             story.client.execute(new FollowCommand.CatchUp());
 
             assertThat(Following.lacksDeletes(story.state())).isFalse();
             assertThat(story.state().horizon()).isGreaterThan(takenIn);
+            assertThat(story.state().files().nextId())
+                    .as("the files keep their ids")
+                    .isEqualTo(FILES + 1);
+            story.build(Layout.HASH, "id");
+            assertThat(story.equalTo("id", "p0")).hasSize(1);
         });
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void withNoBuildTheFirstDeletesComeSoonAndAtOnceForARead(boolean read) {
+    @Test
+    void withNoIndexUpkeepSettlesByReadingTheKeys() {
         tell(this::upsertOneRow, (story, _) -> {
-            if (read) {
-                story.client.execute(new FollowCommand.CatchUp());
-            } else {
-                story.client.process().sleep(Duration.ofSeconds(30));
-            }
-            assertThat(Following.lacksDeletes(story.state())).isFalse();
-            assertThat(story.state()
-                            .retainedFiles()
-                            .mapToInt(DataFile::deadRows)
-                            .sum())
-                    .isEqualTo(1);
+            story.await(
+                    "a vector",
+                    () -> story.state()
+                                    .retainedFiles()
+                                    .mapToInt(DataFile::deadRows)
+                                    .sum()
+                            == 1);
+            assertThat(story.state().tail().keyCount()).isZero();
         });
     }
 
     @Test
-    void aCoveringIndexHasFewHitsConfirmedAndManyLogged() {
-        int smallFiles = 140;
-        int firstSmallId = FILES * ROWS_PER_FILE;
-        tell(
-                writer -> {
-                    rowsInAWrite = 1;
-                    IntStream.range(0, smallFiles).forEach(_ -> writer.appendForNow());
-                },
-                (story, writer) -> {
-                    story.client.execute(new CreateIndex(
-                            new IndexPlanned("covering", "leg", List.of("leg"), Layout.SORTED, 0, List.of("id"))));
-                    story.build(Layout.HASH, "id");
-                    upsert(story, writer);
-                    assertThat(loggedDeletes(story)).isZero();
+    void aCoveringIndexHasFewDoubtsConfirmedAtTheNextUpkeep() {
+        tell((story, writer) -> {
+            story.client.execute(new CreateIndex(
+                    new IndexPlanned("covering", "leg", List.of("leg"), Layout.SORTED, 0, List.of("id"))));
+            story.build(Layout.HASH, "id");
+            upsert(story, writer);
+            assertThat(loggedDeletes(story)).isEqualTo(1);
 
-                    List<Call> reads = readsOfPresentFiles(story);
-                    nextId = firstSmallId;
-                    rowsInAWrite = smallFiles;
-                    writer.upsert();
-                    story.client.execute(new FollowCommand.CatchUp());
+            story.client.process().sleep(Duration.ofMillis(2 * SMALL_TASKS.upkeepMillis()));
 
-                    assertThat(loggedDeletes(story)).isEqualTo(smallFiles);
-                    assertThat(reads).isEmpty();
-                    story.await(
-                            "its entries",
-                            () -> story.state().index("leg").coverage().debt().isEmpty());
-                    assertThat(story.equalTo("leg", 1L)).hasSize(firstSmallId + smallFiles);
-                });
+            assertThat(loggedDeletes(story)).isZero();
+            assertThat(story.equalTo("leg", 1L)).hasSize(FILES * ROWS_PER_FILE);
+        });
     }
 
     @Test
-    void aFileKeepsItsLoggedFirstDeletesWhenALaterBatchGivesItAVector() {
-        int keysInABatch = 1 << 20;
+    void aFirstSnapshotWithVeryManyDeletesKeepsThemAll() {
         tell(
                 writer -> {
                     rowsInAWrite = 1;
                     IntStream.range(0, 140).forEach(_ -> writer.appendForNow());
-                    writer.deleteEverywhere(IntStream.range(2, 2 + keysInABatch)
+                    writer.deleteEverywhere(IntStream.range(2, 2 + (1 << 20))
                             .<Object>mapToObj(id -> "p" + id)
                             .toList());
                     writer.deleteEverywhere(List.of("p0"));
                 },
                 (story, _) -> {
-                    assertThat(Following.lacksDeletes(story.state())).isTrue();
+                    assertThat(story.state().tail().keysBetween(0, Long.MAX_VALUE))
+                            .as("a large file is cut")
+                            .hasSizeGreaterThan(2);
                     story.client.execute(new CreateIndex(
                             new IndexPlanned("covering", "leg", List.of("leg"), Layout.SORTED, 0, List.of("id"))));
                     story.build(Layout.HASH, "id");
-
-                    assertThat(story.state().tail().log().sourceKey()).isNotNull();
+                    assertThat(story.equalTo("leg", 1L)).containsExactly("p1");
+                    settle(story);
                     assertThat(story.equalTo("leg", 1L)).containsExactly("p1");
                 });
+    }
+
+    @Test
+    void aPlainStepIsRecordedWithNoWorkerAndNoReadOfAnOldFile() {
+        tell((story, writer) -> {
+            List<Call> reads = readsOfPresentFiles(story);
+            List<Call> calls = new ArrayList<>();
+            story.hold(call -> call.subject().matches("s3://lake/.*|.*\\.keys.*") && !calls.add(call));
+            upsertOneRow(writer);
+            upsertOneRow(writer);
+
+            story.client.execute(new FollowCommand.CatchUp());
+
+            assertThat(story.state().tail().keyCount()).isEqualTo(2);
+            assertThat(reads).isEmpty();
+            assertThat(calls).allMatch(call -> call.from().startsWith("server"));
+            assertThat(calls.stream().filter(Call::writes))
+                    .as("one object, and its twin")
+                    .hasSize(2);
+        });
+    }
+
+    @Test
+    void anIndexOnPartOfTheKeySparesTheReadOfOldFiles() {
+        tell((story, writer) -> {
+            story.build(Layout.HASH, "id");
+            List<Call> reads = readsOfPresentFiles(story);
+
+            upsertByTwoColumns(story, writer);
+
+            assertThat(reads).isEmpty();
+            assertThat(loggedDeletes(story)).isEqualTo(5);
+            assertThat(story.equalTo("id", "p0")).hasSize(1);
+        });
+    }
+
+    @Test
+    void anIndexWithManyRowsForAHashIsPassedOver() {
+        tell((story, writer) -> {
+            story.build(Layout.HASH, "leg");
+
+            upsertByTwoColumns(story, writer);
+
+            assertThat(loggedDeletes(story)).isEqualTo(5);
+            assertThat(story.equalTo("leg", 1L)).hasSize(FILES * ROWS_PER_FILE);
+        });
+    }
+
+    private void upsertByTwoColumns(Story story, SourceWriter writer) {
+        nextId = 0;
+        rowsInAWrite = 5;
+        writer.upsertByTwoColumns();
+        story.client.execute(new FollowCommand.CatchUp());
+        story.awaitIndexes();
+        settle(story);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletesThatHaveLostEveryCopyAreReadFromTheSourceAgain(boolean settled) {
+        tell((story, writer) -> {
+            story.build(Layout.HASH, "id");
+            writer.deleteEverywhere(List.of("p0"));
+            story.client.execute(new FollowCommand.CatchUp());
+            if (settled) {
+                settle(story);
+            }
+            String lost = NamedObjects.twinned(story.state()).findFirst().orElseThrow();
+            assertThat(lost).endsWith(settled ? ".deaths" : ".keys");
+            Stream.of(lost, Twins.of(lost), NewDeletes.spareOf(lost))
+                    .forEach(copy -> story.cluster.faults().hide(copy, Duration.ofDays(1)));
+
+            story.client.execute(new Repair(List.of(), false, false));
+
+            assertThat(NamedObjects.of(story.state())).doesNotContain(lost);
+            story.awaitIndexes();
+            assertThat(story.equalTo("id", "p0")).isEmpty();
+            assertThat(story.equalTo("id", "p1")).hasSize(1);
+        });
     }
 
     @Test
@@ -259,11 +337,12 @@ class FollowedUpsertsTest {
 
     @Test
     void aTableWhoseFirstDeletesThisReleaseBringsIsNeverSuspect() {
-        tell(this::upsertOneRow, (story, writer) -> {
-            assertThat(Following.lacksDeletes(story.state())).isTrue();
-            forgetComparison(story);
-            story.build(Layout.HASH, "id");
+        tellOfMissingDeletes((story, writer) -> {
+            assertThat(story.state().following().comparedAt()).isZero();
             long first = story.state().instant();
+            story.client.execute(new FollowCommand.CatchUp());
+            story.build(Layout.HASH, "id");
+            settle(story);
             assertThat(loggedDeletes(story)).isEqualTo(1);
             upsert(story, writer);
             story.cleanAll();
@@ -343,10 +422,15 @@ class FollowedUpsertsTest {
     }
 
     private static void forgetComparison(Story story) {
+        throughTheSequencer(story);
+        story.client.execute(new ForgetComparison());
+    }
+
+    /** A test's own command cannot be sent on to another server. */
+    private static void throughTheSequencer(Story story) {
         story.cluster.servers().stream()
                 .filter(server -> story.state().leader().url().contains(server.name()))
                 .forEach(story.client::through);
-        story.client.execute(new ForgetComparison());
     }
 
     /** As the upgrade does. */
@@ -361,17 +445,6 @@ class FollowedUpsertsTest {
     private static Following afterTheUpgrade(TableState state) {
         TableState earlier = StateMachine.apply(state, new LevelRaised(4), 0, null);
         return StateMachine.apply(earlier, new LevelRaised(5), 0, null).following();
-    }
-
-    @Test
-    void aSourceCountsAsWrittenWhileItsFollowerWaitsForAnIndex() {
-        tell(this::upsertOneRow, (story, _) -> {
-            long fiveMinutesOn =
-                    story.state().snapshots().lastEntry().getValue().timeMillis() + 300_000;
-
-            assertThat(Writers.of(List.of(story.state()), fiveMinutesOn)).hasSize(1);
-            story.client.execute(new FollowCommand.CatchUp());
-        });
     }
 
     @Test
@@ -407,7 +480,39 @@ class FollowedUpsertsTest {
         tell(_ -> {}, script);
     }
 
+    private void tellOfMissingDeletes(BiConsumer<Story, SourceWriter> script) {
+        tell(this::upsertOneRow, new TakeInWithoutDeletes(), script);
+    }
+
+    /** As release 0.5.0 does, when it expects an index. */
+    private record TakeInWithoutDeletes() implements Command {
+        @Override
+        public long run(Leadership leader) {
+            NodeContext node = leader.term().node();
+            SourceHead head = node.sources().look(ModelSource.NAME);
+            SourceReader reader = node.sources().reader("", node.store(), node.scheduler(), node.cache());
+            List<SnapshotsFollowed.Added> files = reader.parts(head.current().listing()).stream()
+                    .flatMap(part -> reader.files(part, _ -> true).stream())
+                    .filter(SourceFile::holdsRows)
+                    .map(file -> new SnapshotsFollowed.Added(reader.inspect(file, head.schema()), file.provenance()))
+                    .toList();
+            leader.term().record(new FollowingBegun(ModelSource.NAME, ModelSource.UUID));
+            leader.term()
+                    .record(new SnapshotsFollowed(
+                            List.of(new SnapshotsFollowed.Step(
+                                    head.current(), head.log().getLast().sinceMillis(), files, List.of())),
+                            null,
+                            List.of(head.schema().column("id").id()),
+                            null));
+            return leader.term().state().instant();
+        }
+    }
+
     private void tell(Consumer<SourceWriter> beforeFollowing, BiConsumer<Story, SourceWriter> script) {
+        tell(beforeFollowing, new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID), script);
+    }
+
+    private void tell(Consumer<SourceWriter> beforeFollowing, Command begin, BiConsumer<Story, SourceWriter> script) {
         Story.tell(1, Story.schema(List.of(), "id string", "leg long"), Retention.DEFAULT, SMALL_TASKS, story -> {
             SourceWriter writer = new SourceWriter(
                     story.cluster.source(),
@@ -418,7 +523,11 @@ class FollowedUpsertsTest {
             story.cluster.oracle().follow(story.cluster.source());
             IntStream.range(0, FILES).forEach(_ -> writer.appendForNow());
             beforeFollowing.accept(writer);
-            story.client.execute(new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID));
+            if (begin instanceof TakeInWithoutDeletes) {
+                story.client.execute(new Settle(0, true));
+                throughTheSequencer(story);
+            }
+            story.client.execute(begin);
             script.accept(story, writer);
         });
     }
@@ -434,6 +543,11 @@ class FollowedUpsertsTest {
         story.client.execute(new FollowCommand.CatchUp());
         story.await(
                 "its entries", () -> story.state().index("id").coverage().debt().isEmpty());
+        settle(story);
+    }
+
+    private static void settle(Story story) {
+        story.client.execute(new Settle(story.state().instant(), true));
     }
 
     private static long loggedDeletes(Story story) {

@@ -73,6 +73,7 @@ class MendedFollowerTest {
             do {
                 writer.deleteEverywhere(List.of("id" + deletes++));
                 story.client.execute(new FollowCommand.CatchUp());
+                story.cleanAll();
             } while (!stores.homeOf(vector.get()).equals(FurtherStores.MAIN));
             String lost = vector.get();
 

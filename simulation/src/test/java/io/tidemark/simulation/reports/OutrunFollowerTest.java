@@ -42,7 +42,7 @@ class OutrunFollowerTest {
     @ValueSource(ints = {0, 4})
     void anExpiryDuringARoundCostsOnlyTheSnapshotsThatItTook(int commitsBeforeExpiry) {
         tell((story, writer) -> {
-            Hold round = holdWorkers(story);
+            Hold round = holdAReadOfTheSource(story);
             append(writer, 8);
             story.reach(round);
             append(writer, commitsBeforeExpiry);
@@ -70,9 +70,9 @@ class OutrunFollowerTest {
     }
 
     @Test
-    void aWorkerWhoseRequestWasLostInAnOutageHoldsUpNoRead() {
+    void aRequestThatWasLostInAnOutageHoldsUpNoRead() {
         tell((story, writer) -> {
-            Hold lost = holdWorkers(story);
+            Hold lost = holdAReadOfTheSource(story);
             append(writer, 3);
             story.reach(lost);
 
@@ -142,7 +142,7 @@ class OutrunFollowerTest {
     @Test
     void aReadWaitsForAsLongAsTheFollowerMakesProgress() {
         tell((story, writer) -> {
-            slowWorkers(story, Duration.ofMillis(250));
+            slowTheSource(story, Duration.ofMillis(250));
             append(writer, 400);
             long startNanos = story.client.process().nanoTime();
 
@@ -157,7 +157,7 @@ class OutrunFollowerTest {
     @Test
     void aReadIsRefusedOnceTheFollowerMakesNoProgress() {
         tell((story, writer) -> {
-            slowWorkers(story, Duration.ofMinutes(1));
+            slowTheSource(story, Duration.ofMinutes(1));
             append(writer, 1);
             long startNanos = story.client.process().nanoTime();
 
@@ -184,7 +184,7 @@ class OutrunFollowerTest {
     }
 
     private static CompletableFuture<?> readDuringARace(Story story, SourceWriter writer, int mostCommits) {
-        slowWorkers(story, Duration.ofMillis(500));
+        slowTheSource(story, Duration.ofMillis(500));
         append(writer, KEPT_IN_A_RACE + 5);
         story.cluster.source().expireAllBut(KEPT_IN_A_RACE);
         CompletableFuture<?> read = beginRead(story);
@@ -207,14 +207,14 @@ class OutrunFollowerTest {
         return read;
     }
 
-    private static void slowWorkers(Story story, Duration delay) {
+    private static void slowTheSource(Story story, Duration delay) {
         AtomicReference<Hold> hold = new AtomicReference<>();
         hold.set(story.hold(call -> {
-            if (isOfAWorker(call) && hold.getAndSet(null) instanceof Hold reached) {
-                story.cluster.world().after(Duration.ZERO, () -> slowWorkers(story, delay));
+            if (isOfTheSource(call) && hold.getAndSet(null) instanceof Hold reached) {
+                story.cluster.world().after(Duration.ZERO, () -> slowTheSource(story, delay));
                 story.cluster.world().after(delay, reached::release);
             }
-            return isOfAWorker(call);
+            return isOfTheSource(call);
         }));
     }
 
@@ -234,12 +234,12 @@ class OutrunFollowerTest {
         });
     }
 
-    private static Hold holdWorkers(Story story) {
-        return story.hold(OutrunFollowerTest::isOfAWorker);
+    private static Hold holdAReadOfTheSource(Story story) {
+        return story.hold(OutrunFollowerTest::isOfTheSource);
     }
 
-    private static boolean isOfAWorker(Call call) {
-        return call.from().startsWith("worker") && call.subject().startsWith("s3://lake/source/");
+    private static boolean isOfTheSource(Call call) {
+        return call.subject().startsWith("s3://lake/source/");
     }
 
     private static void assertFollowsTheLast(int snapshots, Story story) {

@@ -18,16 +18,18 @@ import org.pcollections.TreePMap;
  *
  * @param behind but for these, which could not be read. The tail keeps the keys that they still need.
  * @param sourceKey in a followed table, the columns that decide those of the deletes which are in doubt
+ * @param byPart see {@link DeleteLogRun}
  */
 public record DeletesLogged(
         long pin,
         long through,
         List<Long> behind,
         List<DeleteLogShard> shards,
-        @Since(6) @Nullable List<Column> sourceKey)
+        @Since(6) @Nullable List<Column> sourceKey,
+        @Since(6) boolean byPart)
         implements Change {
     public DeletesLogged(long pin, long through, List<Long> behind, List<DeleteLogShard> shards) {
-        this(pin, through, behind, shards, null);
+        this(pin, through, behind, shards, null, false);
     }
 
     @Override
@@ -61,7 +63,7 @@ public record DeletesLogged(
                 .map(Pin::settledThrough);
         long floor = Stream.concat(newFiles, compactions).reduce(through, Math::min);
         DeleteLogRun run = new DeleteLogRun(
-                through, draft.timeMillis, false, shards, draft.following != null && sourceKey == null);
+                through, draft.timeMillis, false, shards, draft.following != null && sourceKey == null, byPart);
         draft.tail = draft.tail.with(new DeleteLog(
                 through,
                 fileIds,

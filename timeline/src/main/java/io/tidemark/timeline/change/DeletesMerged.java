@@ -29,7 +29,8 @@ public record DeletesMerged(long pin, List<Long> inputs, boolean reviewed, List<
                 runs.stream().mapToLong(DeleteLogRun::sinceMillis).min().orElseThrow(),
                 reviewed,
                 shards,
-                runs.stream().allMatch(DeleteLogRun::certain));
+                runs.stream().allMatch(DeleteLogRun::certain),
+                runs.stream().anyMatch(DeleteLogRun::byPart));
         TreePMap<Long, DeleteLogRun> others = log.runs().minusAll(inputs);
         draft.tail =
                 draft.tail.with(log.with(shards.isEmpty() ? others : others.plus(Collections.max(inputs), merged)));

@@ -150,11 +150,19 @@ public record SnapshotsFollowed(
 
     @Override
     public void apply(Draft draft) {
+        if (deletes != null
+                && draft.tail.commits().isEmpty()
+                && draft.tail.log().runs().isEmpty()) {
+            // Every delete so far is in a vector. Its entries can be erased only as far as its file counts as folded.
+            draft.tail = draft.tail.folded(draft.before.instant(), draft.files.nextId());
+        }
         long used = vectors == null ? draft.before.instant() : vectors.firstInstant - 1;
         List<Long> instants = new ArrayList<>();
         for (Step step : steps) {
+            // The level may have risen since vectors were stamped with consecutive instants.
+            int distance = vectors == null ? step.distance : SnapshotInstants.UNCOUNTED;
             SnapshotInstants.Place place =
-                    SnapshotInstants.place(draft.snapshots, used, step.snapshot, step.distance, draft.timeMillis);
+                    SnapshotInstants.place(draft.snapshots, used, step.snapshot, distance, draft.timeMillis);
             draft.instant = place.instant();
             apply(draft, step, place.named());
             instants.add(draft.instant);

@@ -1,0 +1,223 @@
+package io.tidemark.engine.follow;
+
+import io.tidemark.core.HeapAccount;
+import io.tidemark.engine.FileRoom;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.source.DeleteRule;
+import io.tidemark.engine.source.Difference;
+import io.tidemark.engine.source.SourceFile;
+import io.tidemark.engine.source.SourceHead;
+import io.tidemark.store.Twins;
+import io.tidemark.timeline.change.SnapshotsFollowed;
+import io.tidemark.timeline.state.SourceSnapshot;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Gathers what the next record of snapshots needs, stores its objects, and records it. A {@linkplain PlainSteps plain step} is read on
+ * this server. Only what is too large for that, or may bring a row back, goes to workers. One thread at a time uses it.
+ */
+final class Recorder {
+    private static final int STEPS_READ_AT_ONCE = 32;
+    private static final Duration LONGEST_READ = Duration.ofSeconds(4);
+
+    /** A record takes no further steps once their evidence fills this share of its account. */
+    private static final int RECORDS_IN_THE_ACCOUNT = 4;
+
+    private final Term term;
+    private final FileRoom room;
+    private final Workers workers;
+    private final Footers footers;
+    private final Runnable lastCheck;
+    private final Level5 level5;
+
+    /** Whether the last plain record had objects, so that the next had better take its pin while it reads. */
+    private boolean expectsObjects;
+
+    /** @param lastCheck runs just before each record, and may refuse it */
+    Recorder(Term term, FileRoom room, Workers workers, Footers footers, Runnable lastCheck) {
+        this.term = term;
+        this.room = room;
+        this.workers = workers;
+        this.footers = footers;
+        this.lastCheck = lastCheck;
+        this.level5 = new Level5(term, workers);
+    }
+
+    /** By what changed. Returns how many of the turns it has followed: none if the first takes a comparison of all files. */
+    int advance(SourceHead head, List<Turn> turns) {
+        if (!hasTail()) {
+            int followed = advanceOnWorkers(head, turns);
+            return followed > 0 || turns.size() == 1
+                    ? followed
+                    : advance(head, turns.subList(0, Math.ceilDiv(turns.size(), 2)));
+        }
+        int followed = advancePlainly(head, turns);
+        return followed > 0 ? followed : advanceOnWorkers(head, turns.subList(0, 1));
+    }
+
+    /** Reads what {@link #advance} will need after a snapshot, so that it is still known when the source has deleted it. */
+    void readAhead(SourceHead head, SourceSnapshot from, List<Turn> turns) {
+        if (hasTail() && head.stillHas(from)) {
+            var _ = evidenceOf(head, from, turns);
+        }
+    }
+
+    /**
+     * @param difference from the table's files to all of the snapshot's, whose footers have been read
+     * @param ownCheck runs just before the record, and may refuse it
+     */
+    void recordWhole(SourceHead head, Turn turn, Difference difference, int stagedPages, Runnable ownCheck) {
+        Round round = new Round(term.state(), stagedPages);
+        round.addStep(turn, difference, file -> footers.of(file.key()));
+        if (head.tiesVectorsToEntries()) {
+            round.requireOneEntryForEachVector();
+        }
+        try (RoundPin pin = new RoundPin(term, false)) {
+            SnapshotsFollowed change = withDeletes(head, round, true, pin).orElseThrow();
+            ownCheck.run();
+            record(change);
+        }
+    }
+
+    private int advancePlainly(SourceHead head, List<Turn> turns) {
+        try (RoundPin pin = new RoundPin(term, expectsObjects)) {
+            List<Evidence> evidence = evidenceOf(head, position(), turns);
+            if (outgrowsHeap(evidence.stream().map(Evidence::difference).toList())
+                    || !(PlainSteps.next(term.state(), turns, evidence, ruleOf(head), pin)
+                                    .orElse(null)
+                            instanceof PlainSteps.Recording recording)) {
+                return 0;
+            }
+            expectsObjects = !recording.objects().isEmpty();
+            store(recording.objects());
+            record(recording.change());
+            return recording.change().steps().size();
+        }
+    }
+
+    /** Of the first steps, as far as they fit the heap together. */
+    private List<Evidence> evidenceOf(SourceHead head, SourceSnapshot from, List<Turn> turns) {
+        EvidenceReader reader = new EvidenceReader(term.node(), head.layoutFor(term.state()), head.schema());
+        long bytesLeft = term.scheduler().heap().sizeOf(HeapAccount.SOURCE_CHANGES) / RECORDS_IN_THE_ACCOUNT;
+        List<Evidence> evidence = new ArrayList<>();
+        for (List<Integer> steps :
+                Groups.ofSize(IntStream.range(0, turns.size()).boxed().toList(), STEPS_READ_AT_ONCE)) {
+            List<CompletableFuture<Optional<Evidence>>> reads = steps.stream()
+                    .map(step -> term.scheduler()
+                            .fork(() -> reader.read(
+                                    step == 0 ? from : turns.get(step - 1).snapshot(),
+                                    turns.get(step).snapshot())))
+                    .toList();
+            for (CompletableFuture<Optional<Evidence>> reading : reads) {
+                Optional<Evidence> read = bytesLeft > 0 ? unlessStalled(reading) : Optional.empty();
+                if (read.isEmpty()) {
+                    return evidence;
+                }
+                evidence.add(read.get());
+                bytesLeft -= read.get().heapBytes();
+                workers.noteProgress().run();
+            }
+        }
+        return evidence;
+    }
+
+    /** A request that was lost in an outage may hang for long, so a worker then takes the step. */
+    private Optional<Evidence> unlessStalled(CompletableFuture<Optional<Evidence>> reading) {
+        while (!term.scheduler().awaitDone(reading, LONGEST_READ)) {
+            if (!term.lifetime().alive()) {
+                throw Term.ended();
+            }
+            if (term.board().slots() > 0) {
+                return Optional.empty();
+            }
+        }
+        return term.scheduler().await(reading);
+    }
+
+    /** With their twins, all at once. */
+    private void store(Map<String, byte[]> objects) {
+        Map<String, byte[]> copies = new TreeMap<>(objects);
+        objects.forEach((location, bytes) -> copies.put(Twins.of(location), bytes));
+        term.scheduler().map(List.copyOf(copies.entrySet()), Math.max(1, copies.size()), copy -> {
+            term.node().store().put(copy.getKey(), copy.getValue());
+            return copy;
+        });
+    }
+
+    private int advanceOnWorkers(SourceHead head, List<Turn> turns) {
+        List<SourceSnapshot> snapshots = Stream.concat(
+                        Stream.of(position()), turns.stream().map(Turn::snapshot))
+                .toList();
+        List<Difference> differences = workers.run(new FindChanges(head.layoutFor(term.state()), snapshots), true)
+                .list();
+        if (differences.isEmpty()
+                || outgrowsHeap(differences)
+                || LiveFiles.of(term.state()).haveAnyAddedBy(differences)) {
+            return 0;
+        }
+        List<SourceFile> added = differences.stream()
+                .flatMap(difference -> difference.added().stream())
+                .toList();
+        try (RoundPin pin = new RoundPin(term, !added.stream().allMatch(SourceFile::holdsRows))) {
+            footers.read(head, added.stream());
+            Round round = new Round(term.state(), 0);
+            for (int i = 0; i < differences.size(); i++) {
+                round.addStep(turns.get(i), differences.get(i), file -> footers.of(file.key()));
+            }
+            Optional<SnapshotsFollowed> change = withDeletes(head, round, false, pin);
+            change.ifPresent(this::record);
+            return change.isPresent() ? differences.size() : 0;
+        }
+    }
+
+    /** Empty if the round has only what changed, and a row may live again. */
+    private Optional<SnapshotsFollowed> withDeletes(SourceHead head, Round round, boolean complete, RoundPin pin) {
+        String layout = head.layoutFor(term.state());
+        DeleteSearch search = new DeleteSearch(term, workers, layout, ruleOf(head), round, complete);
+        // The level may have risen since a round of several steps began, and that one is finished as it began.
+        return hasTail(round.before()) && round.steps().size() == 1
+                ? new WorkerDeletes(workers, search).change(pin)
+                : level5.change(search, pin);
+    }
+
+    private void record(SnapshotsFollowed change) {
+        lastCheck.run();
+        term.record(change);
+        footers.clear();
+        workers.noteProgress().run();
+    }
+
+    private boolean outgrowsHeap(List<Difference> differences) {
+        return differences.stream().mapToLong(Difference::growth).sum() > 0 && room.mostFiles() == 0;
+    }
+
+    private boolean hasTail() {
+        return hasTail(term.state());
+    }
+
+    private static boolean hasTail(TableState state) {
+        return state.header().level() >= SnapshotsFollowed.LEVEL_OF_TAILS;
+    }
+
+    private DeleteRule ruleOf(SourceHead head) {
+        NodeContext node = term.node();
+        return node.sources().reader(head.layoutFor(term.state()), node.store(), node.scheduler(), node.cache());
+    }
+
+    private SourceSnapshot position() {
+        return Objects.requireNonNull(
+                Objects.requireNonNull(term.state().following()).position());
+    }
+}
