@@ -1,5 +1,7 @@
 package io.tidemark.format.key;
 
+import java.util.stream.Stream;
+import java.util.List;
 import io.tidemark.core.Allowance;
 import java.util.Arrays;
 
@@ -12,9 +14,11 @@ import java.util.Arrays;
  */
 public final class CoveringKeys {
     private final KeyBuffer entries;
+    private final KeyBuffer escaped;
 
     public CoveringKeys(Allowance memory) {
         this.entries = new KeyBuffer(memory);
+        this.escaped = new KeyBuffer(memory);
     }
 
     /**
@@ -31,6 +35,14 @@ public final class CoveringKeys {
             entries.endKey();
         }
         return entries.batch().inRowsOf(keys);
+    }
+
+    /** The same where each row has one key, from each carried column's own buffer. */
+    public KeyBatch join(KeyBatch keys, List<KeyBuffer> carried) {
+        escaped.clear();
+        escaped.putAllLeading(keys.bytes(), keys.offsets(), 0, 0, keys.count());
+        entries.join(Stream.concat(Stream.of(escaped), carried.stream()).toArray(KeyBuffer[]::new));
+        return entries.batch();
     }
 
     /** The entries whose keys are in the range. */

@@ -1,5 +1,6 @@
 package io.tidemark.format.key;
 
+import io.tidemark.format.sort.PaddedBytes;
 import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Micros;
@@ -195,20 +196,71 @@ public final class KeyBuffer {
     public void join(KeyBuffer[] parts) {
         clear();
         int keys = parts[0].count;
-        reserve(Arrays.stream(parts).mapToLong(KeyBuffer::sizeInBytes).sum());
+        reserve(Arrays.stream(parts).mapToLong(KeyBuffer::sizeInBytes).sum() + PaddedBytes.WIDE_PADDING);
         int[] ends = offsets.length > keys ? offsets : new int[keys + 1];
+        int[] longest = Arrays.stream(parts).mapToInt(KeyBuffer::padAndMeasure).toArray();
         byte[] target = bytes;
         int end = 0;
         for (int i = 0; i < keys; i++) {
-            for (KeyBuffer part : parts) {
+            for (int place = 0; place < parts.length; place++) {
+                KeyBuffer part = parts[place];
                 int start = part.offsets[i];
-                end = copy(part.bytes, start, part.offsets[i + 1] - start, target, end);
+                int length = part.offsets[i + 1] - start;
+                PaddedBytes.copyAlike(part.bytes, start, target, end, length, longest[place]);
+                end += length;
             }
             ends[i + 1] = end;
         }
         offsets = ends;
         size = end;
         count = keys;
+    }
+
+    /** Returns the length of its longest key. */
+    private int padAndMeasure() {
+        reserve(PaddedBytes.WIDE_PADDING);
+        int longest = 0;
+        for (int i = 0; i < count; i++) {
+            longest = Math.max(longest, offsets[i + 1] - offsets[i]);
+        }
+        return longest;
+    }
+
+    /** As the next, for a column that is not the last. */
+    public void putAllLeading(byte[] source, int[] bounds, int gap, int from, int to) {
+        reserveKeys(to - from);
+        reserve(2L * (bounds[to] - bounds[from] + to - from) + Long.BYTES);
+        byte[] target = bytes;
+        int[] ends = offsets;
+        int slot = count + 1 - from;
+        int end = size;
+        for (int i = from; i < to; i++) {
+            int start = bounds[i] + gap;
+            target[end] = PRESENT;
+            end = escape(source, start, bounds[i + 1] - start, target, end + 1);
+            ends[slot + i] = end;
+        }
+        size = end;
+        count += to - from;
+    }
+
+    /** Appends whole keys of little-endian numbers that lie side by side, as {@link #putLong} and {@link #endKey} would. */
+    public void putAllLongs(byte[] source, int start, int values, boolean last) {
+        int width = last ? Long.BYTES : 1 + Long.BYTES;
+        reserveKeys(values);
+        reserve((long) width * values);
+        byte[] target = bytes;
+        int[] ends = offsets;
+        int slot = count + 1;
+        int end = size;
+        for (int i = 0; i < values; i++) {
+            target[end] = PRESENT;
+            end += width;
+            LONGS.set(target, end - Long.BYTES, (long) WORDS.get(source, start + Long.BYTES * i) ^ Long.MIN_VALUE);
+            ends[slot + i] = end;
+        }
+        size = end;
+        count += values;
     }
 
     /**
@@ -238,11 +290,15 @@ public final class KeyBuffer {
     /** Appends keys of another buffer as whole keys: those whose indexes are {@code indexes[from]} and so on. */
     public void putAll(KeyBuffer source, int[] indexes, int from, int to) {
         reserveKeys(to - from);
+        source.reserve(PaddedBytes.WIDE_PADDING);
         byte[] sourceBytes = source.bytes;
         int[] bounds = source.offsets;
-        long total = SHORT_BYTES;
+        long total = PaddedBytes.WIDE_PADDING;
+        int longest = 0;
         for (int i = from; i < to; i++) {
-            total += bounds[indexes[i] + 1] - bounds[indexes[i]];
+            int length = bounds[indexes[i] + 1] - bounds[indexes[i]];
+            total += length;
+            longest = Math.max(longest, length);
         }
         reserve(total);
         byte[] target = bytes;
@@ -251,7 +307,9 @@ public final class KeyBuffer {
         int end = size;
         for (int i = from; i < to; i++) {
             int start = bounds[indexes[i]];
-            end = copy(sourceBytes, start, bounds[indexes[i] + 1] - start, target, end);
+            int length = bounds[indexes[i] + 1] - start;
+            PaddedBytes.copyAlike(sourceBytes, start, target, end, length, longest);
+            end += length;
             ends[slot + i] = end;
         }
         size = end;
@@ -304,8 +362,12 @@ public final class KeyBuffer {
 
     private void putEscaped(byte[] source, int start, int length) {
         begin(2L * length + Long.BYTES, false);
-        byte[] target = bytes;
-        int end = size;
+        size = escape(source, start, length, bytes, size);
+    }
+
+    /** Returns the end in the target, after the terminator. */
+    private static int escape(byte[] source, int start, int length, byte[] target, int offset) {
+        int end = offset;
         if (start + length <= source.length - Long.BYTES && copiesUnescaped(source, start, length, target, end)) {
             end += length;
         } else {
@@ -319,7 +381,7 @@ public final class KeyBuffer {
             }
         }
         target[end] = TERMINATOR;
-        size = end + 1;
+        return end + 1;
     }
 
     /** Copies whole words, and returns whether none of the value's bytes needs an escape. */
@@ -366,7 +428,7 @@ public final class KeyBuffer {
         if (needed > MAX_ARRAY_LENGTH) {
             throw ErrorCode.TOO_LARGE.error("Cannot hold more than 2 GB of keys in one batch");
         }
-        int length = (int) Math.min(MAX_ARRAY_LENGTH, Math.max(needed, 2L * bytes.length));
+        int length = (int) Math.min(MAX_ARRAY_LENGTH, Math.max(needed + PaddedBytes.WIDE_PADDING, 2L * bytes.length));
         bytes = memory.spend(length - bytes.length, () -> Arrays.copyOf(bytes, length));
     }
 }

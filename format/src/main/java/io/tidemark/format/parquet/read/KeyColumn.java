@@ -286,17 +286,16 @@ final class KeyColumn {
     }
 
     private void convertOrMark(Conversion conversion, PlainValues values, int from, int to, KeyBuffer target) {
-        for (int i = from; i < to; i++) {
-            int start = values.start(i);
-            int length = values.length(i);
+        int before = target.count();
+        for (int next = from; next < to; next = from + target.count() - before) {
             try {
-                conversion.key(values.bytes(), start, length, target, last);
+                conversion.keys(values, next, to, target, last);
             } catch (NoRoomException e) {
                 throw e;
             } catch (RuntimeException unfit) {
                 target.putUnreadable();
+                target.endKey();
             }
-            target.endKey();
         }
     }
 

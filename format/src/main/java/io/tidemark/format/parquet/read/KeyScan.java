@@ -153,14 +153,16 @@ public final class KeyScan {
     }
 
     private void encode(int position, int rows, Consumer<KeyBatch> consumer) {
-        KeyBatch carried = keyColumns == columns.size()
-                ? null
-                : join(columns.subList(keyColumns, columns.size()), rows, joinedCarried);
-        if (elements == null) {
-            consumer.accept(withCarried(join(columns.subList(0, keyColumns), rows, joined), carried, 0));
-        } else {
-            joinElements(position, rows, carried, elements, consumer);
+        List<KeyColumn> carried = columns.subList(keyColumns, columns.size());
+        if (elements != null) {
+            joinElements(position, rows, carried.isEmpty() ? null : join(carried, rows, joinedCarried), elements, consumer);
+            return;
         }
+        KeyBatch keys = join(columns.subList(0, keyColumns), rows, joined);
+        consumer.accept(
+                carried.isEmpty()
+                        ? keys
+                        : covering.join(keys, carried.stream().map(column -> column.encode(rows)).toList()));
     }
 
     private KeyBatch withCarried(KeyBatch keys, @Nullable KeyBatch carried, int firstRow) {

@@ -24,10 +24,12 @@ enum BytesConversion implements Conversion {
 
     @Override
     public void keys(PlainValues values, int from, int to, KeyBuffer keys, boolean last) {
-        if (last && !values.fixedWidth() && from < to) {
+        if (values.fixedWidth() || from == to) {
+            Conversion.super.keys(values, from, to, keys, last);
+        } else if (last) {
             keys.putAll(values.bytes(), values.bounds(), Integer.BYTES, from, to);
         } else {
-            Conversion.super.keys(values, from, to, keys, last);
+            keys.putAllLeading(values.bytes(), values.bounds(), Integer.BYTES, from, to);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet.value;
 
+import io.tidemark.format.parquet.page.PlainValues;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.parquet.footer.Meaning.Kind;
 import io.tidemark.format.parquet.page.LittleEndian;
@@ -37,6 +38,17 @@ record IntegralConversion(Kind kind, Type.Primitive type) implements Conversion 
             case INT, DATE -> keys.putInt(Math.toIntExact(number), last);
             case BOOLEAN -> keys.putBoolean(number != 0, last);
             default -> keys.putLong(number, last);
+        }
+    }
+
+    @Override
+    public void keys(PlainValues values, int from, int to, KeyBuffer keys, boolean last) {
+        boolean asStored = (kind == Kind.INT64 || kind == Kind.MICROS)
+                && (type == Type.Primitive.LONG || type == Type.Primitive.TIMESTAMP || type == Type.Primitive.TIMESTAMPTZ);
+        if (asStored && from < to && values.length(from) == Long.BYTES) {
+            keys.putAllLongs(values.bytes(), values.start(from), to - from, last);
+        } else {
+            Conversion.super.keys(values, from, to, keys, last);
         }
     }
 
