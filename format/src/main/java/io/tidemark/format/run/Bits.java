@@ -89,6 +89,12 @@ final class Bits {
         if (width == 0) {
             return at;
         }
+        if (width > WIDEST_PAIRED && width % Byte.SIZE == 0) {
+            for (int i = from; i < to; i++, at += width / Byte.SIZE) {
+                putLong(target, at, values[i]);
+            }
+            return at;
+        }
         long pending = 0;
         int pendingBits = 0;
         int next = from;

@@ -21,6 +21,7 @@ final class DistinctValues {
 
     private final short[] idsPlusOne = new short[1 << SLOT_BITS];
     private final long[] heads = new long[Block.MAX_ENTRIES];
+    private final long[] middles = new long[Block.MAX_ENTRIES];
     private final long[] tails = new long[Block.MAX_ENTRIES];
 
     /** Gives each of the field's values its place among the {@link #values}, or returns false. */
@@ -40,17 +41,19 @@ final class DistinctValues {
             long mask = ~(-1L << halfBits << halfBits);
             int beyond = Math.max(0, length - Long.BYTES);
             long head = Bits.getLong(bytes, start) & mask;
+            long middle = Bits.getLong(bytes, start + (beyond >>> 1)) & mask;
             long tail = Bits.getLong(bytes, start + beyond) & mask;
-            long hash = beyond > Long.BYTES
+            long hash = beyond > 2 * Long.BYTES
                     ? KeyHash.of(bytes, start, start + length)
-                    : head + Long.rotateLeft(tail * MULTIPLIER, Integer.SIZE);
+                    : head + Long.rotateLeft((tail + Long.rotateLeft(middle * MULTIPLIER, Integer.SIZE)) * MULTIPLIER, Integer.SIZE);
             int slot = (int) (hash * MULTIPLIER >>> (Long.SIZE - SLOT_BITS));
             int id = idsPlusOne[slot] - 1;
             while (id >= 0
                     && !(heads[id] == head
-                            && tails[id] == tail
+                            && middles[id] == middle
+ && tails[id] == tail
                             && values.lengths[id] == length
-                            && (beyond <= Long.BYTES
+                            && (beyond <= 2 * Long.BYTES
                                     || PaddedBytes.shared(bytes, start, bytes, values.starts[id], length) == length))) {
                 slot = (slot + 1) & (idsPlusOne.length - 1);
                 id = idsPlusOne[slot] - 1;
@@ -62,6 +65,7 @@ final class DistinctValues {
                 id = found++;
                 idsPlusOne[slot] = (short) found;
                 heads[id] = head;
+                middles[id] = middle;
                 tails[id] = tail;
                 values.starts[id] = start;
                 values.lengths[id] = length;

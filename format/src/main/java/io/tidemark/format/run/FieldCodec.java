@@ -32,6 +32,9 @@ final class FieldCodec {
     /** Text costs ten times what words do, so it is tried on few blocks, and must be clearly smaller. */
     private static final int BLOCKS_PER_TRIAL = 64;
 
+    /** A dictionary or a trend that has not paid is looked for again this often. */
+    private static final int BLOCKS_PER_LOOK = 8;
+
     private static final double WORTHWHILE_SHARE = 0.9;
 
     private static final byte[] ANY = {};
@@ -50,7 +53,22 @@ final class FieldCodec {
     /** What a writer remembers from block to block. */
     static final class Trials {
         private final BitSet wonByText = new BitSet();
+        private final BitSet wonByDictionary = new BitSet();
+        private final BitSet wonByTrend = new BitSet();
+        private final boolean compress;
         private int blocks;
+
+        Trials(boolean compress) {
+            this.compress = compress;
+        }
+
+        private boolean isWorthALook(BitSet won, int place) {
+            if (blocks % BLOCKS_PER_LOOK == 0) {
+                won.clear(place);
+                return true;
+            }
+            return won.get(place);
+        }
     }
 
     private FieldCodec() {}
@@ -71,9 +89,8 @@ final class FieldCodec {
     /**
      * Returns the position after them.
      *
-     * @param ends of each key in the {@link PaddedBytes}, which have no gaps
+     * @param ends of each key in the {@link PaddedBytes}, which have no gaps and the wide padding
      * @param rows each key's first ordinal
-     * @param trials null if nothing is to be compressed
      */
     int write(
             EntryShape shape,
@@ -81,7 +98,7 @@ final class FieldCodec {
             int[] ends,
             long[] rows,
             int keys,
-            @Nullable Trials trials,
+            Trials trials,
             byte[] target,
             int start) {
         int fields = shape.widths().size() + 1;
@@ -93,18 +110,21 @@ final class FieldCodec {
         Arrays.fill(field.lengths, 0, keys, 0);
         for (int place = 0; place < fields; place++) {
             advance(place == fields - 1 ? Integer.MAX_VALUE : shape.widths().get(place), ends);
-            if (distinct.find(field, ids)) {
+            if (trials.isWorthALook(trials.wonByDictionary, place) && distinct.find(field, ids)) {
+                trials.wonByDictionary.set(place);
                 target[at] = DICTIONARY;
                 Bits.putLong(target, at + 1, distinct.values.count);
                 at = numbers.write(ids, keys, target, at + 1 + Short.BYTES);
                 at = writeValues(distinct.values, null, trials, place, target, at);
             } else {
-                at = writeValues(field, rows, trials, place, target, at);
+                long trendsBefore = numbers.trendsWritten();
+                at = writeValues(field, trials.isWorthALook(trials.wonByTrend, place) ? rows : null, trials, place, target, at);
+                if (numbers.trendsWritten() > trendsBefore) {
+                    trials.wonByTrend.set(place);
+                }
             }
         }
-        if (trials != null) {
-            trials.blocks++;
-        }
+        trials.blocks++;
         return at;
     }
 
@@ -136,15 +156,18 @@ final class FieldCodec {
         return decoded.get(0).to;
     }
 
-    /** Key {@code i} of those read becomes {@code target[offsets[i], offsets[i + 1])}, which must be padded. */
+    /** Key {@code i} of those read becomes {@code target[offsets[i], offsets[i + 1])}, which must have the wide padding. */
     void join(byte[] target, int[] offsets) {
         FieldValues[] fields = decoded.toArray(FieldValues[]::new);
         int first = firstKey();
+        int[] longest = decoded.stream().mapToInt(values -> values.longestOf(firstKey(), endKey())).toArray();
         int end = 0;
         for (int key = first, endKey = endKey(); key < endKey; key++) {
-            for (FieldValues values : fields) {
-                PaddedBytes.copy(values.bytes, values.starts[key], target, end, values.lengths[key]);
-                end += values.lengths[key];
+            for (int place = 0; place < fields.length; place++) {
+                FieldValues values = fields[place];
+                int length = values.lengths[key];
+                PaddedBytes.copyAlike(values.bytes, values.starts[key], target, end, length, longest[place]);
+                end += length;
             }
             offsets[key - first + 1] = end;
         }
@@ -180,31 +203,43 @@ final class FieldCodec {
                 continue;
             }
             int passed = 0;
-            long zeros;
+            int more;
             do {
-                long word = Bits.getLong(bytes, starts[i] + passed);
-                // The lowest bit of this that is set lies in the first byte that is zero.
-                zeros = (word - 0x0101010101010101L) & ~word & 0x8080808080808080L;
-                passed += Long.numberOfTrailingZeros(zeros) >>> 3;
-            } while (zeros == 0 && passed < lengths[i]);
+                more = bytesBeforeZeroInThreeWords(bytes, starts[i] + passed);
+                passed += more;
+            } while (more == 3 * Long.BYTES && passed < lengths[i]);
             lengths[i] = Math.min(lengths[i], passed + 1);
         }
     }
 
+    /** With no branch, since the lengths of short texts cannot be foreseen. */
+    private static int bytesBeforeZeroInThreeWords(byte[] bytes, int start) {
+        int first = bytesBeforeZero(bytes, start);
+        int second = bytesBeforeZero(bytes, start + Long.BYTES);
+        int third = bytesBeforeZero(bytes, start + 2 * Long.BYTES);
+        return first + (-(first >>> 3) & (second + (-(second >>> 3) & third)));
+    }
+
+    private static int bytesBeforeZero(byte[] bytes, int start) {
+        long word = Bits.getLong(bytes, start);
+        // The lowest bit of this that is set lies in the first byte that is zero.
+        return Long.numberOfTrailingZeros((word - 0x0101010101010101L) & ~word & 0x8080808080808080L) >>> 3;
+    }
+
     private int writeValues(
-            FieldValues values, long @Nullable [] rows, @Nullable Trials trials, int place, byte[] target, int start) {
-        boolean trial = trials != null && trials.blocks % BLOCKS_PER_TRIAL == 0;
-        if (values.count < LEAST_VALUES_FOR_WORDS || (trials != null && !trial && trials.wonByText.get(place))) {
-            return writeText(values, trials != null, target, start);
+            FieldValues values, long @Nullable [] rows, Trials trials, int place, byte[] target, int start) {
+        boolean trial = trials.compress && trials.blocks % BLOCKS_PER_TRIAL == 0;
+        if (values.count < LEAST_VALUES_FOR_WORDS || (!trial && trials.wonByText.get(place))) {
+            return writeText(values, trials.compress, target, start);
         }
         int textBytes = trial ? writeText(values, true, target, start) - start : Integer.MAX_VALUE;
         target[start] = WORDS;
         int end = words.write(values, rows, target, start + 1);
         boolean textWins = end > 0 && textBytes < WORTHWHILE_SHARE * (end - start);
-        if (trials != null && trial) {
+        if (trial) {
             trials.wonByText.set(place, textWins);
         }
-        return end < 0 || textWins ? writeText(values, trials != null, target, start) : end;
+        return end < 0 || textWins ? writeText(values, trials.compress, target, start) : end;
     }
 
     private int readField(byte[] source, int start, long[] rows, FieldValues values, byte[] prefix) {

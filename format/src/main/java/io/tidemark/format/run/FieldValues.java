@@ -29,8 +29,8 @@ final class FieldValues {
 
     /** For values that it holds itself. */
     void reserveBytes(int length) {
-        if (bytes.length - PaddedBytes.PADDING < length) {
-            bytes = new byte[Math.addExact(length + length / 4, PaddedBytes.PADDING)];
+        if (bytes.length - PaddedBytes.WIDE_PADDING < length) {
+            bytes = new byte[Math.addExact(length + length / 4, PaddedBytes.WIDE_PADDING)];
         }
     }
 
@@ -43,6 +43,18 @@ final class FieldValues {
     private int compareWith(int i, byte[] prefix) {
         int length = Math.min(lengths[i], prefix.length);
         return Arrays.compareUnsigned(bytes, starts[i], starts[i] + length, prefix, 0, length);
+    }
+
+    boolean haveOneLength() {
+        return Arrays.equals(lengths, 0, count - 1, lengths, 1, count);
+    }
+
+    int longestOf(int first, int end) {
+        int longest = 0;
+        for (int i = first; i < end; i++) {
+            longest = Math.max(longest, lengths[i]);
+        }
+        return longest;
     }
 
     int totalLength() {

@@ -42,6 +42,8 @@ final class NumberCodec {
     private long[] ordinals = {};
     private int zoned;
     private boolean endsFound;
+    private long zoneScale;
+    private long trendsWritten;
 
     static int maxBytes(int count) {
         return 1 + TREND_BYTES + Bits.maxStreamBytes(count) + Bits.PADDING;
@@ -52,6 +54,20 @@ final class NumberCodec {
         ordinals = rowOrdinals;
         zoned = count;
         endsFound = false;
+        zoneScale = 0;
+    }
+
+    long trendsWritten() {
+        return trendsWritten;
+    }
+
+    /** What {@link #write} gives for this many of one number. */
+    static int writeConstant(long value, int count, byte[] target, int start) {
+        target[start] = OFFSETS;
+        Bits.putLong(target, start + 1, value);
+        int end = start + 1 + NUMBER_BYTES + (count + Bits.GROUP - 1) / Bits.GROUP;
+        Arrays.fill(target, start + 1 + NUMBER_BYTES, end, (byte) 0);
+        return end;
     }
 
     /** Returns the position after them. */
@@ -147,11 +163,14 @@ final class NumberCodec {
     }
 
     private long zoneScale() {
-        long last = 0;
-        for (int i = 0; i < zoned; i++) {
-            last = Math.max(last, ordinals[i]);
+        if (zoneScale == 0) {
+            long last = 0;
+            for (int i = 0; i < zoned; i++) {
+                last = Math.max(last, ordinals[i]);
+            }
+            zoneScale = ((long) ZONES << ZONE_SHIFT) / (last + 1);
         }
-        return ((long) ZONES << ZONE_SHIFT) / (last + 1);
+        return zoneScale;
     }
 
     private void findZones() {
@@ -219,6 +238,7 @@ final class NumberCodec {
     }
 
     private int writeTrend(double slope, byte[] target, int start) {
+        trendsWritten++;
         target[start] = TREND;
         Bits.putLong(target, start + 1, Double.doubleToLongBits(slope));
         int at = start + 1 + Double.BYTES;

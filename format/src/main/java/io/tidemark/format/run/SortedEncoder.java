@@ -30,7 +30,7 @@ final class SortedEncoder implements BlockEncoder {
     private final boolean compress;
     private final @Nullable EntryShape shape;
     private final int mostKeyBytes;
-    private FieldCodec.Trials trials = new FieldCodec.Trials();
+    private FieldCodec.Trials trials;
 
     // The present key is read where the caller has it, since a copy would stall the comparison that follows.
     private byte[] keySource = {};
@@ -58,6 +58,7 @@ final class SortedEncoder implements BlockEncoder {
         this.mostEntries = limits.blockEntries();
         this.blockEntries = mostEntries;
         this.compress = compress;
+        this.trials = new FieldCodec.Trials(compress);
         this.shape = limits.shape();
         this.mostKeyBytes = shape == null ? MAX_KEY_BYTES_PER_BLOCK : MAX_KEY_BYTES_BY_FIELD;
     }
@@ -153,8 +154,8 @@ final class SortedEncoder implements BlockEncoder {
             suffixLengths = Arrays.copyOf(suffixLengths, sharedLengths.length);
             firstEntries = Arrays.copyOf(firstEntries, sharedLengths.length);
         }
-        if (suffixes.length < suffixBytes + suffix + PaddedBytes.PADDING) {
-            suffixes = Arrays.copyOf(suffixes, 2 * suffixBytes + suffix + PaddedBytes.PADDING);
+        if (suffixes.length < suffixBytes + suffix + PaddedBytes.WIDE_PADDING) {
+            suffixes = Arrays.copyOf(suffixes, 2 * suffixBytes + suffix + PaddedBytes.WIDE_PADDING);
         }
         PaddedBytes.copy(keySource, keyStart + shared, suffixes, suffixBytes, suffix);
         sharedLengths[keys] = shared;
@@ -169,7 +170,7 @@ final class SortedEncoder implements BlockEncoder {
     public void finish() {
         flush();
         keyLength = -1;
-        trials = new FieldCodec.Trials();
+        trials = new FieldCodec.Trials(compress);
     }
 
     private void flush() {
@@ -223,7 +224,7 @@ final class SortedEncoder implements BlockEncoder {
             firstOrdinals[key] = gaps[entry];
         }
         FieldCodec codec = FieldCodec.take();
-        at = codec.write(fields, suffixes, keyEnds, firstOrdinals, keys, compress ? trials : null, bytes, at);
+        at = codec.write(fields, suffixes, keyEnds, firstOrdinals, keys, trials, bytes, at);
         codec.giveBack();
         return at;
     }

@@ -45,7 +45,8 @@ final class WordCodec {
     /** Returns the position after them, or -1 if they are too long or of too many lengths. */
     int write(FieldValues values, long @Nullable [] rows, byte[] target, int start) {
         Arrays.fill(occurs, false);
-        for (int i = 0; i < values.count; i++) {
+        boolean oneLength = values.haveOneLength();
+        for (int i = 0, count = oneLength ? 1 : values.count; i < count; i++) {
             column[i] = values.lengths[i];
             occurs[Math.min(values.lengths[i], LONGEST_VALUE + 1)] = true;
         }
@@ -56,7 +57,7 @@ final class WordCodec {
         if (occurs[LONGEST_VALUE + 1] || lengths > MOST_LENGTHS) {
             return -1;
         }
-        int at = numbers.write(column, values.count, target, start);
+        int at = oneLength ? NumberCodec.writeConstant(column[0], values.count, target, start) : numbers.write(column, values.count, target, start);
         for (int length = 1; length <= LONGEST_VALUE; length++) {
             if (occurs[length]) {
                 int count = select(values, rows, length);
@@ -133,7 +134,7 @@ final class WordCodec {
 
     private int select(FieldValues values, long @Nullable [] rows, int length) {
         long[] anyRows = rows == null ? ordinals : rows;
-        if (Arrays.equals(values.lengths, 0, values.count - 1, values.lengths, 1, values.count)) {
+        if (values.haveOneLength()) {
             System.arraycopy(values.starts, 0, starts, 0, values.count);
             numbers.setRows(anyRows, rows == null ? 0 : values.count);
             return values.count;
