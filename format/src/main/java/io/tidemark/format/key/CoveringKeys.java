@@ -37,11 +37,13 @@ public final class CoveringKeys {
         return entries.batch().inRowsOf(keys);
     }
 
-    /** The same where each row has one key, from each carried column's own buffer. */
-    public KeyBatch join(KeyBatch keys, List<KeyBuffer> carried) {
-        escaped.clear();
-        escaped.putAllLeading(keys.bytes(), keys.offsets(), 0, 0, keys.count());
-        entries.join(Stream.concat(Stream.of(escaped), carried.stream()).toArray(KeyBuffer[]::new));
+    /** The same where each row has one key, from a batch for each carried column. */
+    public KeyBatch join(KeyBatch keys, List<KeyBatch> carried) {
+        if (!entries.joinBehind(keys, carried)) {
+            escaped.clear();
+            escaped.putAllLeading(keys.bytes(), keys.offsets(), 0, 0, keys.count());
+            entries.join(Stream.concat(Stream.of(escaped.batch()), carried.stream()).toList());
+        }
         return entries.batch();
     }
 

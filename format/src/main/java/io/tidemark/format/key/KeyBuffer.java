@@ -1,6 +1,7 @@
 package io.tidemark.format.key;
 
-import io.tidemark.format.sort.PaddedBytes;
+import java.util.stream.Stream;
+import java.util.List;
 import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Micros;
@@ -48,6 +49,7 @@ public final class KeyBuffer {
 
     private byte[] bytes = new byte[64];
     private int[] offsets = new int[4];
+    private int[] joinPlaces = {};
     private int size;
     private int count;
     private boolean signedZeros;
@@ -193,37 +195,83 @@ public final class KeyBuffer {
     }
 
     /** Replaces the contents with keys made of the same-numbered keys of each part. */
-    public void join(KeyBuffer[] parts) {
-        clear();
-        int keys = parts[0].count;
-        reserve(Arrays.stream(parts).mapToLong(KeyBuffer::sizeInBytes).sum() + PaddedBytes.WIDE_PADDING);
-        int[] ends = offsets.length > keys ? offsets : new int[keys + 1];
-        int[] longest = Arrays.stream(parts).mapToInt(KeyBuffer::padAndMeasure).toArray();
-        byte[] target = bytes;
-        int end = 0;
-        for (int i = 0; i < keys; i++) {
-            for (int place = 0; place < parts.length; place++) {
-                KeyBuffer part = parts[place];
-                int start = part.offsets[i];
-                int length = part.offsets[i + 1] - start;
-                PaddedBytes.copyAlike(part.bytes, start, target, end, length, longest[place]);
-                end += length;
-            }
-            ends[i + 1] = end;
-        }
-        offsets = ends;
-        size = end;
-        count = keys;
+    public void join(List<KeyBatch> parts) {
+        int[] places = layOut(parts, 0);
+        parts.forEach(part -> copyEach(part, bytes, places));
     }
 
-    /** Returns the length of its longest key. */
-    private int padAndMeasure() {
-        reserve(PaddedBytes.WIDE_PADDING);
-        int longest = 0;
-        for (int i = 0; i < count; i++) {
-            longest = Math.max(longest, offsets[i + 1] - offsets[i]);
+    /** The same, behind keys that become a leading column of bytes. Returns false, having done nothing, if one needs an escape. */
+    boolean joinBehind(KeyBatch keys, List<KeyBatch> parts) {
+        if (needsEscape(keys.bytes(), keys.offsets()[0], keys.offsets()[keys.count()])) {
+            return false;
         }
-        return longest;
+        int[] places = layOut(Stream.concat(Stream.of(keys), parts.stream()).toList(), 2);
+        putEach(PRESENT, bytes, places, count);
+        copyEach(keys, bytes, places);
+        putEach(TERMINATOR, bytes, places, count);
+        parts.forEach(part -> copyEach(part, bytes, places));
+        return true;
+    }
+
+    /** Makes room for joined keys that each have this many more bytes, and returns where they begin. */
+    private int[] layOut(List<KeyBatch> parts, int more) {
+        clear();
+        int keys = parts.get(0).count();
+        reserve((long) more * keys
+                + parts.stream()
+                        .mapToLong(part -> part.offsets()[keys] - part.offsets()[0])
+                        .sum());
+        reserveKeys(keys);
+        int[] ends = offsets;
+        for (int i = 0; i <= keys; i++) {
+            ends[i] = more * i;
+        }
+        for (KeyBatch part : parts) {
+            int[] its = part.offsets();
+            int first = its[0];
+            for (int i = 0; i <= keys; i++) {
+                ends[i] += its[i] - first;
+            }
+        }
+        size = ends[keys];
+        count = keys;
+        joinPlaces = joinPlaces.length < keys ? new int[offsets.length] : joinPlaces;
+        System.arraycopy(ends, 0, joinPlaces, 0, keys);
+        return joinPlaces;
+    }
+
+    /** A part at a time, since a loop over rows would look each part's arrays up anew. */
+    private static void copyEach(KeyBatch part, byte[] target, int[] places) {
+        byte[] source = part.bytes();
+        int[] bounds = part.offsets();
+        for (int i = 0, keys = part.count(); i < keys; i++) {
+            int length = bounds[i + 1] - bounds[i];
+            System.arraycopy(source, bounds[i], target, places[i], length);
+            places[i] += length;
+        }
+    }
+
+    private static void putEach(byte value, byte[] target, int[] places, int keys) {
+        for (int i = 0; i < keys; i++) {
+            target[places[i]++] = value;
+        }
+    }
+
+    private static boolean needsEscape(byte[] source, int start, int end) {
+        long borrows = 0;
+        int at = start;
+        for (; at <= end - Long.BYTES; at += Long.BYTES) {
+            borrows |= borrowsOf((long) WORDS.get(source, at));
+        }
+        for (; at < end; at++) {
+            borrows |= borrowsOf(source[at] | -1L << Byte.SIZE);
+        }
+        return borrows != 0;
+    }
+
+    /** Subtracting 2 from each byte of a word sets a top bit that was clear only if some byte is 0 or 1. */
+    private static long borrowsOf(long word) {
+        return (word - 0x0202020202020202L) & ~word & 0x8080808080808080L;
     }
 
     /** As the next, for a column that is not the last. */
@@ -290,15 +338,11 @@ public final class KeyBuffer {
     /** Appends keys of another buffer as whole keys: those whose indexes are {@code indexes[from]} and so on. */
     public void putAll(KeyBuffer source, int[] indexes, int from, int to) {
         reserveKeys(to - from);
-        source.reserve(PaddedBytes.WIDE_PADDING);
         byte[] sourceBytes = source.bytes;
         int[] bounds = source.offsets;
-        long total = PaddedBytes.WIDE_PADDING;
-        int longest = 0;
+        long total = SHORT_BYTES;
         for (int i = from; i < to; i++) {
-            int length = bounds[indexes[i] + 1] - bounds[indexes[i]];
-            total += length;
-            longest = Math.max(longest, length);
+            total += bounds[indexes[i] + 1] - bounds[indexes[i]];
         }
         reserve(total);
         byte[] target = bytes;
@@ -307,9 +351,7 @@ public final class KeyBuffer {
         int end = size;
         for (int i = from; i < to; i++) {
             int start = bounds[indexes[i]];
-            int length = bounds[indexes[i] + 1] - start;
-            PaddedBytes.copyAlike(sourceBytes, start, target, end, length, longest);
-            end += length;
+            end = copy(sourceBytes, start, bounds[indexes[i] + 1] - start, target, end);
             ends[slot + i] = end;
         }
         size = end;
@@ -388,16 +430,15 @@ public final class KeyBuffer {
     private static boolean copiesUnescaped(byte[] source, int start, int length, byte[] target, int offset) {
         long borrows = 0;
         int done = 0;
-        // Subtracting 2 from each byte of a word sets a top bit that was clear only if some byte is 0 or 1.
         for (; length - done > Long.BYTES; done += Long.BYTES) {
             long word = (long) WORDS.get(source, start + done);
             WORDS.set(target, offset + done, word);
-            borrows |= (word - 0x0202020202020202L) & ~word;
+            borrows |= borrowsOf(word);
         }
         int halfBits = Byte.SIZE / 2 * (length - done);
         long last = (long) WORDS.get(source, start + done) | (-1L << halfBits << halfBits);
         WORDS.set(target, offset + done, last);
-        return ((borrows | ((last - 0x0202020202020202L) & ~last)) & 0x8080808080808080L) == 0;
+        return (borrows | borrowsOf(last)) == 0;
     }
 
     /** Returns the end in the target. Short keys move as two whole words, which spares a branch on their length. */
@@ -428,7 +469,7 @@ public final class KeyBuffer {
         if (needed > MAX_ARRAY_LENGTH) {
             throw ErrorCode.TOO_LARGE.error("Cannot hold more than 2 GB of keys in one batch");
         }
-        int length = (int) Math.min(MAX_ARRAY_LENGTH, Math.max(needed + PaddedBytes.WIDE_PADDING, 2L * bytes.length));
+        int length = (int) Math.min(MAX_ARRAY_LENGTH, Math.max(needed, 2L * bytes.length));
         bytes = memory.spend(length - bytes.length, () -> Arrays.copyOf(bytes, length));
     }
 }

@@ -9,12 +9,6 @@ final class BitGather {
 
     private BitGather() {}
 
-    static long gather(long word, long mask) {
-        long[] one = {word};
-        gather(one, mask, one, 1);
-        return one[0];
-    }
-
     static long spread(long bits, long mask) {
         long[] one = {0};
         spreadInto(new long[] {bits}, mask, one, 1);

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class FieldCodec {
+    /** What may be read after the last key. */
+    static final int PADDING = 3 * Long.BYTES;
+
     private static final ObjectPool<Boolean, FieldCodec> SPARES = new ObjectPool<>();
 
     private static final int TEXT = 0;
@@ -46,6 +49,7 @@ final class FieldCodec {
     private final long[] sharedLengths = new long[Block.MAX_ENTRIES];
     private final long[] suffixLengths = new long[Block.MAX_ENTRIES];
     private final long[] ids = new long[Block.MAX_ENTRIES];
+    private final int[] places = new int[Block.MAX_ENTRIES];
     private final FieldValues field = new FieldValues();
     private final FieldValues own = new FieldValues();
     private final List<FieldValues> decoded = new ArrayList<>();
@@ -89,7 +93,7 @@ final class FieldCodec {
     /**
      * Returns the position after them.
      *
-     * @param ends of each key in the {@link PaddedBytes}, which have no gaps and the wide padding
+     * @param ends of each key in the {@link PaddedBytes}, which have no gaps, and {@link #PADDING}
      * @param rows each key's first ordinal
      */
     int write(
@@ -156,21 +160,21 @@ final class FieldCodec {
         return decoded.get(0).to;
     }
 
-    /** Key {@code i} of those read becomes {@code target[offsets[i], offsets[i + 1])}, which must have the wide padding. */
+    /** Key {@code i} of those read becomes {@code target[offsets[i], offsets[i + 1])}. */
     void join(byte[] target, int[] offsets) {
-        FieldValues[] fields = decoded.toArray(FieldValues[]::new);
         int first = firstKey();
-        int[] longest = decoded.stream().mapToInt(values -> values.longestOf(firstKey(), endKey())).toArray();
-        int end = 0;
-        for (int key = first, endKey = endKey(); key < endKey; key++) {
-            for (int place = 0; place < fields.length; place++) {
-                FieldValues values = fields[place];
-                int length = values.lengths[key];
-                PaddedBytes.copyAlike(values.bytes, values.starts[key], target, end, length, longest[place]);
-                end += length;
-            }
-            offsets[key - first + 1] = end;
+        int keys = endKey() - first;
+        if (keys == 0) {
+            return;
         }
+        Arrays.fill(places, 0, keys, 0);
+        decoded.forEach(values -> values.addLengthsTo(places, first, keys));
+        for (int i = 0, end = 0; i < keys; i++) {
+            end += places[i];
+            offsets[i + 1] = end;
+        }
+        System.arraycopy(offsets, 0, places, 0, keys);
+        decoded.forEach(values -> values.copyTo(target, places, first, keys));
     }
 
     /** Moves on to the next field, which ends with its key at the latest. */

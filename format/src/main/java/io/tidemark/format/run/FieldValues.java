@@ -29,8 +29,8 @@ final class FieldValues {
 
     /** For values that it holds itself. */
     void reserveBytes(int length) {
-        if (bytes.length - PaddedBytes.WIDE_PADDING < length) {
-            bytes = new byte[Math.addExact(length + length / 4, PaddedBytes.WIDE_PADDING)];
+        if (bytes.length - PaddedBytes.PADDING < length) {
+            bytes = new byte[Math.addExact(length + length / 4, PaddedBytes.PADDING)];
         }
     }
 
@@ -49,12 +49,22 @@ final class FieldValues {
         return Arrays.equals(lengths, 0, count - 1, lengths, 1, count);
     }
 
-    int longestOf(int first, int end) {
-        int longest = 0;
-        for (int i = first; i < end; i++) {
-            longest = Math.max(longest, lengths[i]);
+    void addLengthsTo(int[] sums, int first, int values) {
+        for (int i = 0; i < values; i++) {
+            sums[i] += lengths[first + i];
         }
-        return longest;
+    }
+
+    /** Copies some values to their places, and moves those on. */
+    void copyTo(byte[] target, int[] places, int first, int values) {
+        byte[] source = bytes;
+        int[] itsStarts = starts;
+        int[] itsLengths = lengths;
+        for (int i = 0; i < values; i++) {
+            int length = itsLengths[first + i];
+            System.arraycopy(source, itsStarts[first + i], target, places[i], length);
+            places[i] += length;
+        }
     }
 
     int totalLength() {

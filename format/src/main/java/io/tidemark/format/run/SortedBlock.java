@@ -146,8 +146,8 @@ final class SortedBlock extends Block {
     }
 
     private void reserveKeyBytes(int total) {
-        if (keyBytes.length - PaddedBytes.WIDE_PADDING < total) {
-            keyBytes = new byte[total + total / 4 + PaddedBytes.WIDE_PADDING];
+        if (keyBytes.length - PaddedBytes.PADDING < total) {
+            keyBytes = new byte[total + total / 4 + PaddedBytes.PADDING];
         }
     }
 

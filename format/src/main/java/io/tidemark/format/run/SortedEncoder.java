@@ -154,8 +154,8 @@ final class SortedEncoder implements BlockEncoder {
             suffixLengths = Arrays.copyOf(suffixLengths, sharedLengths.length);
             firstEntries = Arrays.copyOf(firstEntries, sharedLengths.length);
         }
-        if (suffixes.length < suffixBytes + suffix + PaddedBytes.WIDE_PADDING) {
-            suffixes = Arrays.copyOf(suffixes, 2 * suffixBytes + suffix + PaddedBytes.WIDE_PADDING);
+        if (suffixes.length < suffixBytes + suffix + FieldCodec.PADDING) {
+            suffixes = Arrays.copyOf(suffixes, 2 * suffixBytes + suffix + FieldCodec.PADDING);
         }
         PaddedBytes.copy(keySource, keyStart + shared, suffixes, suffixBytes, suffix);
         sharedLengths[keys] = shared;

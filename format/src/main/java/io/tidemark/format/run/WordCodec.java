@@ -177,8 +177,8 @@ final class WordCodec {
         long capitals = mixed & (varyingAsText >>> CASE_BIT);
         long hex = mixed == 0 ? 0 : mixed & hexPlaces(letterShifts(mixed & ~capitals, capitals), count);
         long varying = hex == 0 ? varyingAsText : toDigitValues(hex * 0xFF, count);
-        target[start] = (byte) BitGather.gather(hex & ~capitals, ONES);
-        target[start + 1] = (byte) BitGather.gather(hex & capitals, ONES);
+        target[start] = toFlags(hex & ~capitals);
+        target[start + 1] = toFlags(hex & capitals);
         long base = words[0] & ~varying;
         if (hex == 0 && Long.bitCount(varying) >= Integer.SIZE) {
             // Small numbers of both signs differ in all their bits.
@@ -209,8 +209,8 @@ final class WordCodec {
     /** The wanted words become the first ones. */
     private int readColumn(byte[] source, int start, int stored, int from, int to) {
         int count = to - from;
-        long small = BitGather.spread(source[start], ONES);
-        long capitals = BitGather.spread(source[start + 1], ONES);
+        long small = toPlaces(source[start]);
+        long capitals = toPlaces(source[start + 1]);
         Arrays.fill(words, 0, count, Bits.getLong(source, start + 2));
         int at = start + HEADER_BYTES;
         for (long left = Bits.getLong(source, start + 2 + Long.BYTES); left != 0; left &= ~lowPart(left)) {
@@ -222,6 +222,15 @@ final class WordCodec {
             toHexDigits((small | capitals) * 0xFF, letterShifts(small, capitals), count);
         }
         return at;
+    }
+
+    /** Moves the lowest bit of each byte to the bit of that number. */
+    private static byte toFlags(long places) {
+        return (byte) (places * 0x0102040810204080L >>> 56);
+    }
+
+    private static long toPlaces(byte flags) {
+        return (((flags & 0xFF) * ONES & 0x8040201008040201L) + 0x7F * ONES) >>> 7 & ONES;
     }
 
     private static long lowPart(long bits) {

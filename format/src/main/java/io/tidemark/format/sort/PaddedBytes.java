@@ -11,9 +11,6 @@ import java.nio.ByteOrder;
 public final class PaddedBytes {
     public static final int PADDING = 2 * Long.BYTES;
 
-    /** For {@link #copyAlike}. */
-    public static final int WIDE_PADDING = 3 * PADDING;
-
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private static final VarHandle NATIVE_WORDS =
@@ -37,11 +34,6 @@ public final class PaddedBytes {
                 copyTwoWords(source, from + 2 * PADDING, target, at + 2 * PADDING);
             }
         }
-    }
-
-    /** For many strings whose lengths differ, and would mislead the processor's guesses. Both arrays need {@link #WIDE_PADDING}. */
-    public static void copyAlike(byte[] source, int from, byte[] target, int at, int length, int longest) {
-        copy(source, from, target, at, longest <= WIDE_PADDING ? longest : length);
     }
 
     private static void copyTwoWords(byte[] source, int from, byte[] target, int at) {

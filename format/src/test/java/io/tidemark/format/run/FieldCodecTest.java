@@ -205,7 +205,9 @@ class FieldCodecTest {
             for (int bit = Long.SIZE - 1; bit >= 0; bit--) {
                 gathered = (mask >>> bit & 1) == 0 ? gathered : gathered << 1 | (word >>> bit & 1);
             }
-            assertThat(BitGather.gather(word, mask)).isEqualTo(gathered);
+            long[] one = new long[1];
+            BitGather.gather(new long[] {word}, mask, one, 1);
+            assertThat(one).containsExactly(gathered);
             assertThat(BitGather.spread(gathered, mask)).isEqualTo(word & mask);
         }
     }

@@ -162,7 +162,7 @@ public final class KeyScan {
         consumer.accept(
                 carried.isEmpty()
                         ? keys
-                        : covering.join(keys, carried.stream().map(column -> column.encode(rows)).toList()));
+                        : covering.join(keys, encodeEach(carried, rows)));
     }
 
     private KeyBatch withCarried(KeyBatch keys, @Nullable KeyBatch carried, int firstRow) {
@@ -233,11 +233,15 @@ public final class KeyScan {
         }
     }
 
+    private static List<KeyBatch> encodeEach(List<KeyColumn> parts, int rows) {
+        return parts.stream().map(column -> column.encode(rows).batch()).toList();
+    }
+
     private static KeyBatch join(List<KeyColumn> parts, int rows, KeyBuffer target) {
         if (parts.size() == 1) {
             return parts.get(0).encode(rows).batch();
         }
-        target.join(parts.stream().map(column -> column.encode(rows)).toArray(KeyBuffer[]::new));
+        target.join(encodeEach(parts, rows));
         return target.batch();
     }
 }
