@@ -1,9 +1,9 @@
 package io.tidemark.format.key;
 
-import java.util.stream.Stream;
-import java.util.List;
 import io.tidemark.core.Allowance;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Makes the keys of a covering index's entries. They sort as the index's own keys do, so runs hold them like any others.
@@ -42,7 +42,8 @@ public final class CoveringKeys {
         if (!entries.joinBehind(keys, carried)) {
             escaped.clear();
             escaped.putAllLeading(keys.bytes(), keys.offsets(), 0, 0, keys.count());
-            entries.join(Stream.concat(Stream.of(escaped.batch()), carried.stream()).toList());
+            entries.join(
+                    Stream.concat(Stream.of(escaped.batch()), carried.stream()).toList());
         }
         return entries.batch();
     }

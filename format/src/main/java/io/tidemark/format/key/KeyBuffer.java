@@ -1,7 +1,5 @@
 package io.tidemark.format.key;
 
-import java.util.stream.Stream;
-import java.util.List;
 import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Micros;
@@ -17,7 +15,9 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

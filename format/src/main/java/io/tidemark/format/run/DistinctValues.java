@@ -45,13 +45,16 @@ final class DistinctValues {
             long tail = Bits.getLong(bytes, start + beyond) & mask;
             long hash = beyond > 2 * Long.BYTES
                     ? KeyHash.of(bytes, start, start + length)
-                    : head + Long.rotateLeft((tail + Long.rotateLeft(middle * MULTIPLIER, Integer.SIZE)) * MULTIPLIER, Integer.SIZE);
+                    : head
+                            + Long.rotateLeft(
+                                    (tail + Long.rotateLeft(middle * MULTIPLIER, Integer.SIZE)) * MULTIPLIER,
+                                    Integer.SIZE);
             int slot = (int) (hash * MULTIPLIER >>> (Long.SIZE - SLOT_BITS));
             int id = idsPlusOne[slot] - 1;
             while (id >= 0
                     && !(heads[id] == head
                             && middles[id] == middle
- && tails[id] == tail
+                            && tails[id] == tail
                             && values.lengths[id] == length
                             && (beyond <= 2 * Long.BYTES
                                     || PaddedBytes.shared(bytes, start, bytes, values.starts[id], length) == length))) {

@@ -122,7 +122,8 @@ final class FieldCodec {
                 at = writeValues(distinct.values, null, trials, place, target, at);
             } else {
                 long trendsBefore = numbers.trendsWritten();
-                at = writeValues(field, trials.isWorthALook(trials.wonByTrend, place) ? rows : null, trials, place, target, at);
+                at = writeValues(
+                        field, trials.isWorthALook(trials.wonByTrend, place) ? rows : null, trials, place, target, at);
                 if (numbers.trendsWritten() > trendsBefore) {
                     trials.wonByTrend.set(place);
                 }

@@ -57,7 +57,9 @@ final class WordCodec {
         if (occurs[LONGEST_VALUE + 1] || lengths > MOST_LENGTHS) {
             return -1;
         }
-        int at = oneLength ? NumberCodec.writeConstant(column[0], values.count, target, start) : numbers.write(column, values.count, target, start);
+        int at = oneLength
+                ? NumberCodec.writeConstant(column[0], values.count, target, start)
+                : numbers.write(column, values.count, target, start);
         for (int length = 1; length <= LONGEST_VALUE; length++) {
             if (occurs[length]) {
                 int count = select(values, rows, length);

@@ -27,7 +27,8 @@ class CoveringScanTest {
 
     private final Fixture fixture = new Fixture();
     private final Random random = new Random(1);
-    private final List<Object[]> rows = IntStream.range(0, 30_000).mapToObj(this::row).toList();
+    private final List<Object[]> rows =
+            IntStream.range(0, 30_000).mapToObj(this::row).toList();
     private final ParquetReader file = fixture.files.open(fixture.write("flat", SCHEMA.columns(), rows));
 
     @ParameterizedTest
@@ -41,13 +42,16 @@ class CoveringScanTest {
     })
     void theyAreTheSame(String indexed, String included) {
         IndexTerms terms = IndexTerms.parse(SCHEMA, List.of(indexed.split(" ")), "index");
-        List<Column> carried = Stream.of(included.split(" ")).map(SCHEMA::column).toList();
+        List<Column> carried =
+                Stream.of(included.split(" ")).map(SCHEMA::column).toList();
         KeyBatchBuilder keys = terms.keysOfRows(SCHEMA.columns(), new KeyBuffer());
         KeyBatchBuilder values = new KeyBatchBuilder(SCHEMA.columns(), carried);
         rows.forEach(keys::add);
         rows.forEach(values::add);
         List<String> byRow = new ArrayList<>();
-        new CoveringKeys(Allowance.CLAIMED).join(keys.batch(), values.batch(), 0).forEach(0, into(byRow));
+        new CoveringKeys(Allowance.CLAIMED)
+                .join(keys.batch(), values.batch(), 0)
+                .forEach(0, into(byRow));
 
         List<String> byColumn = new ArrayList<>();
         terms.scan(file, carried).forEach(into(byColumn));

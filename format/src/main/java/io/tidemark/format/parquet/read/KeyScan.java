@@ -155,14 +155,12 @@ public final class KeyScan {
     private void encode(int position, int rows, Consumer<KeyBatch> consumer) {
         List<KeyColumn> carried = columns.subList(keyColumns, columns.size());
         if (elements != null) {
-            joinElements(position, rows, carried.isEmpty() ? null : join(carried, rows, joinedCarried), elements, consumer);
+            joinElements(
+                    position, rows, carried.isEmpty() ? null : join(carried, rows, joinedCarried), elements, consumer);
             return;
         }
         KeyBatch keys = join(columns.subList(0, keyColumns), rows, joined);
-        consumer.accept(
-                carried.isEmpty()
-                        ? keys
-                        : covering.join(keys, encodeEach(carried, rows)));
+        consumer.accept(carried.isEmpty() ? keys : covering.join(keys, encodeEach(carried, rows)));
     }
 
     private KeyBatch withCarried(KeyBatch keys, @Nullable KeyBatch carried, int firstRow) {

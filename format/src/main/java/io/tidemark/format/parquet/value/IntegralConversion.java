@@ -1,9 +1,9 @@
 package io.tidemark.format.parquet.value;
 
-import io.tidemark.format.parquet.page.PlainValues;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.parquet.footer.Meaning.Kind;
 import io.tidemark.format.parquet.page.LittleEndian;
+import io.tidemark.format.parquet.page.PlainValues;
 import io.tidemark.format.schema.Micros;
 import io.tidemark.format.schema.Type;
 import java.time.Duration;
@@ -44,7 +44,9 @@ record IntegralConversion(Kind kind, Type.Primitive type) implements Conversion 
     @Override
     public void keys(PlainValues values, int from, int to, KeyBuffer keys, boolean last) {
         boolean asStored = (kind == Kind.INT64 || kind == Kind.MICROS)
-                && (type == Type.Primitive.LONG || type == Type.Primitive.TIMESTAMP || type == Type.Primitive.TIMESTAMPTZ);
+                && (type == Type.Primitive.LONG
+                        || type == Type.Primitive.TIMESTAMP
+                        || type == Type.Primitive.TIMESTAMPTZ);
         if (asStored && from < to && values.length(from) == Long.BYTES) {
             keys.putAllLongs(values.bytes(), values.start(from), to - from, last);
         } else {
