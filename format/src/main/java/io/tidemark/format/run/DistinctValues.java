@@ -27,9 +27,7 @@ final class DistinctValues {
     /** Gives each of the field's values its place among the {@link #values}, or returns false. */
     boolean find(FieldValues field, long[] ids) {
         int count = field.count;
-        int total = field.totalLength();
-        boolean numeric = total == count * field.lengths[0] && field.lengths[0] <= LONGEST_NUMBER;
-        int most = numeric ? count / 8 : count * 3 / 4;
+        int most = mostOf(field);
         byte[] bytes = field.bytes;
         values.resize(count).bytes = bytes;
         Arrays.fill(idsPlusOne, (short) 0);
@@ -37,8 +35,7 @@ final class DistinctValues {
         for (int i = 0; i < count; i++) {
             int start = field.starts[i];
             int length = field.lengths[i];
-            int halfBits = Byte.SIZE / 2 * Math.min(length, Long.BYTES);
-            long mask = ~(-1L << halfBits << halfBits);
+            long mask = maskOf(length);
             int beyond = Math.max(0, length - Long.BYTES);
             long head = Bits.getLong(bytes, start) & mask;
             long middle = Bits.getLong(bytes, start + (beyond >>> 1)) & mask;
@@ -77,5 +74,45 @@ final class DistinctValues {
         }
         values.count = found;
         return true;
+    }
+
+    /** The same for sorted values, which need no table. It has no branch on whether a value is new, which cannot be foreseen. */
+    boolean findInOrder(FieldValues field, long[] ids) {
+        int count = field.count;
+        byte[] bytes = field.bytes;
+        values.resize(count).bytes = bytes;
+        int id = -1;
+        int lastStart = 0;
+        int lastLength = -1;
+        for (int i = 0; i < count; i++) {
+            int start = field.starts[i];
+            int length = field.lengths[i];
+            int beyond = Math.max(0, Math.min(length, lastLength) - Long.BYTES);
+            long difference = Bits.getLong(bytes, start) ^ Bits.getLong(bytes, lastStart);
+            difference |= Bits.getLong(bytes, start + beyond) ^ Bits.getLong(bytes, lastStart + beyond);
+            difference = (difference & maskOf(length)) | (length ^ lastLength);
+            if (beyond > Long.BYTES && difference == 0) {
+                difference = length - PaddedBytes.shared(bytes, start, bytes, lastStart, length);
+            }
+            id += (int) ((difference | -difference) >>> 63);
+            values.starts[id] = start;
+            values.lengths[id] = length;
+            ids[i] = id;
+            lastStart = start;
+            lastLength = length;
+        }
+        values.count = id + 1;
+        return values.count <= mostOf(field);
+    }
+
+    private static int mostOf(FieldValues field) {
+        boolean numeric = field.totalLength() == field.count * field.lengths[0] && field.lengths[0] <= LONGEST_NUMBER;
+        return numeric ? field.count / 8 : field.count * 3 / 4;
+    }
+
+    /** Keeps the bytes of a word that a value of this length has. */
+    private static long maskOf(int length) {
+        int halfBits = Byte.SIZE / 2 * Math.min(length, Long.BYTES);
+        return ~(-1L << halfBits << halfBits);
     }
 }

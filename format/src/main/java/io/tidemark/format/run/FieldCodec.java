@@ -114,7 +114,8 @@ final class FieldCodec {
         Arrays.fill(field.lengths, 0, keys, 0);
         for (int place = 0; place < fields; place++) {
             advance(place == fields - 1 ? Integer.MAX_VALUE : shape.widths().get(place), ends);
-            if (trials.isWorthALook(trials.wonByDictionary, place) && distinct.find(field, ids)) {
+            if (trials.isWorthALook(trials.wonByDictionary, place)
+                    && (place == 0 ? distinct.findInOrder(field, ids) : distinct.find(field, ids))) {
                 trials.wonByDictionary.set(place);
                 target[at] = DICTIONARY;
                 Bits.putLong(target, at + 1, distinct.values.count);
