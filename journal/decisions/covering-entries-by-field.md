@@ -52,7 +52,7 @@ All nodes' nanoseconds a row in a warm `bench build --quiet` of 20 million rows 
 | Key | 970, 825, 855 | 820, 690, 850 |
 
 **The goal of 500 ns is missed.** About 100 go to the source's pages, 80 to making entries, 200 to two sorts and to fetching keys from memory, 125 to the encoding, and 90 to moving pieces. No loop has over a tenth.
-What stands in the way is that an entry stays 62 bytes of text until its last step, and is copied about eight times. Packing the carried values once, as a payload that sorts and merges do not look into, is the next design to try.
+What stands in the way is that an entry stays 62 bytes of text until its last step, and is copied about eight times. Packing the carried values once, as a payload that sorts and merges do not look into, was the next design to try: [it would not be enough](covering-entries-in-bulk.md).
 
 ## What did nothing for plain builds
 
