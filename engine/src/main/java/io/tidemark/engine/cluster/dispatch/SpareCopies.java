@@ -1,6 +1,7 @@
 package io.tidemark.engine.cluster.dispatch;
 
 import io.tidemark.engine.task.Lane;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,8 @@ import java.util.stream.Stream;
 final class SpareCopies {
     /** Among many workers, the second copy of some slow task lands on a slow worker too. */
     private static final int MOST_COPIES = 3;
+
+    private static final long YOUNG_NANOS = Duration.ofSeconds(3).toNanos();
 
     private SpareCopies() {}
 
@@ -43,6 +46,31 @@ final class SpareCopies {
                 }
             }
         }
+        if (runDry.contains(Lane.BUILD)) {
+            insureLastTasks(seats, shares, nowNanos);
+        }
+    }
+
+    /**
+     * While workers die, a phase would end with a chain of tasks that each die and run again. So idle slots run the youngest
+     * twice. A copy of an older one would hold its slot into the next phase.
+     */
+    private static void insureLastTasks(Collection<WorkerState> seats, Shares shares, long nowNanos) {
+        List<Ticket> running = seats.stream()
+                .flatMap(seat -> wantedOf(seat).stream())
+                .filter(ticket -> ticket.group.lane == Lane.BUILD)
+                .toList();
+        if (running.stream().allMatch(ticket -> ticket.deadWorkers.isEmpty())) {
+            return;
+        }
+        long idleSlots = seats.stream()
+                .filter(seat -> !seat.isOverdue(nowNanos) && seat.takesTasks(nowNanos))
+                .mapToLong(seat -> Math.max(0, seat.slots - seat.busySlots()))
+                .sum();
+        running.stream()
+                .filter(ticket -> ticket.running == 1 && !ticket.queued && nowNanos - ticket.startedNanos < YOUNG_NANOS)
+                .limit(Math.max(0, idleSlots - shares.queue(Lane.BUILD).waiting()))
+                .forEach(ticket -> shares.queue(Lane.BUILD).add(ticket, false));
     }
 
     private static List<Ticket> wantedOf(WorkerState seat) {
