@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
             DeltaBench.class,
             FlinkBench.class,
             FollowBench.class,
+            PaceBench.class,
             SparkBench.class,
             SparkExtensionBench.class,
             SqlBench.class,

@@ -94,6 +94,11 @@ public final class ParcelSource {
                 ::commit;
     }
 
+    /** A file of the next rows, for another format to commit. */
+    public DataFile writeNext() {
+        return write(files++);
+    }
+
     /** The data files that were written since the last call. */
     public List<DataFile> takeWritten() {
         List<DataFile> taken = List.copyOf(written);
