@@ -7,15 +7,15 @@ import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 
 /** Checks by the world's true time that cleanup shortens no retention. */
 final class Retentions {
     private final World world;
     /** By instant. */
-    private final List<Long> landedNanos = new ArrayList<>();
+    private final NavigableMap<Long, Long> landedNanos = new TreeMap<>();
 
     private long shortestAskedSeconds = Long.MAX_VALUE;
     private BiPredicate<TableState, Cleaned> repairsLostDeletes = (_, _) -> false;
@@ -37,8 +37,8 @@ final class Retentions {
     }
 
     void check(TableState before, Change change, TableState after) {
-        while (landedNanos.size() <= after.instant()) {
-            landedNanos.add(world.nanos());
+        if (landedNanos.ceilingKey(after.instant()) == null) {
+            landedNanos.put(after.instant(), world.nanos());
         }
         if (!(change instanceof Cleaned expiry)) {
             return;
@@ -56,7 +56,8 @@ final class Retentions {
     }
 
     private void requireAge(long instant, long seconds, String what) {
-        Duration age = Duration.ofNanos(world.nanos() - landedNanos.get((int) instant));
+        Duration age = Duration.ofNanos(
+                world.nanos() - landedNanos.ceilingEntry(instant).getValue());
         Violation.unless(
                 age.toSeconds() >= seconds,
                 () -> what + " before " + instant + " expired after " + age + ", and are kept for " + seconds + " s");
