@@ -7,3 +7,45 @@ Its largest run has 1,200 files, and there the job is mostly round trips and col
 
 A borrowed machine has 24 GB of free disk, and disk and network come by the machine. So the smallest cluster has 96 stores of 2 cores, 50 workers of 4, two servers of 8, a main store of 4 and a driver of 8, which are 420 cores.
 The stores need about ten minutes to write the table, so the workers are added only then.
+
+## The set-up
+
+`bench/scripts/customer.sh` runs each machine's part. The table has 31.5 billion rows in 129.7 TB, of which the stores hold each file's own seven columns. Each store is a gateway with S3's delay before a MinIO, on AWS's path.
+Every store has files of every day, and takes a 96th of that day's 5,500 reads a second. The cluster's own objects have no such shared limit. A real S3 has one bucket, where these are 96.
+The machines are virtual AMD EPYCs whose speeds differ by up to four times, and their network is a tunnel that costs each end 2.7 core-seconds a GB. The source, its 200 writers and its catalog run on the driver.
+
+`watch.py` records each machine's CPU, disk and bytes every second, and a dump of each worker's threads every three. `phases.py` makes the tables from that. *Stolen* is time that the host gave to others.
+
+## The limit is about 55 s
+
+| Bound | Counted as | s |
+| --- | --- | ---: |
+| Computing | 31.5 billion rows at 150 ns for both indexes, which is the floor of the loops, on 200 cores | 24 |
+| The tunnels, on the same cores | 830 GB of columns in, 357 GB of pieces out and in again, and 290 GB of indexes out, at 2.7 core-seconds | 25 |
+| The host's share | 10% of those two, as measured | 5 |
+| **The workers' cores, in all** | | **54** |
+| The workers' links | 1,190 GB in, at 570 MB/s for each of 50 | 42 |
+| The six prefixes | 5 requests a file, at 33,000 a second | 36 |
+
+## Before the redesigns: no run ended
+
+| Code and way | What happened |
+| --- | --- |
+| d3bfa3d1, followed, which has 0.5.0's follower | `follow` returned after 28 s. After 147 s no index had been planned, and we stopped it. The first round of deletes stood in the way, in which each of 400 tasks reads every delete file. That opened 8,000 connections to the source's store, and its gateway ran out of the 20,000 files that a process may have there. |
+| d3bfa3d1, imported | The import took 92 s, and a fifth was sorted 116 s later, when we stopped it. Workers were 56% idle. This one is the rig's fault as much as the code's: the files were named store by store, and read in that order, so a few stores' shares of the limit bound everything. |
+| e744cd91, followed, with the new follower and the old build | The table below. At 234 s it had merged 15%, and then three MinIOs ran out of memory. |
+
+| Phase of e744cd91 | Begins, s | Half, 90% and the last machine end, s | Workers until the 90%: computing, network, disk, stolen, idle | What tasks waited for |
+| --- | ---: | --- | --- | --- |
+| Manifests | 2 | 4, 5, 5 | 4%, 2%, 0%, 3%, 91% | Only six machines had any |
+| Footers | 7 | 17, 20, 30 | 20%, 7%, 0%, 5%, 68% | Only 28 machines had any, and their JVMs were cold |
+| Sorting | 27 | 50% of the rows at 126, 90% at 161, all at 176 | 38%, 16%, 0%, 11%, 35% | Reads 58%, their puts 9% |
+| Merging | 176 | 5% at 211, 15% at 234, never all | 31%, 15%, 0%, 11%, 43% | The store and peers 90% |
+
+The sort took 9,250 core-seconds, which is 294 ns a row. It read 1.38 million times. Workers were saturated from 30 to 50 s and from 120 to 150 s, and half idle between. We take that for one day's prefix being read at a time, and for tasks that wait for their slowest store, but did not separate the two.
+Its last tenth took 15 s with workers 77% idle. The last machines with footers had 1.9 times the usual CPU time, so they were slower or had two tasks.
+
+**The merge is what does not scale.** The 357 GB of pieces do not fit the workers' memory, so it read the stores 614,000 times for its first sixth, about 200 KB at a time, and only 75 GB came from peers. At its pace the job would have taken about 430 s, by extrapolation.
+A small MinIO does not survive that, so a share's gateway now lets only 128 requests through at once. The follower kept up throughout, with a lag under 3 s at the two moments that we looked.
+
+The lease took 286 core-hours. About 100 of them went to waiting for two stores whose hosts wrote the table three times slower than the rest. The next lease starts spare stores, and keeps the quickest.

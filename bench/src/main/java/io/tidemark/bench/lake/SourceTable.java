@@ -22,6 +22,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.iceberg.AppendFiles;
@@ -137,18 +138,19 @@ public final class SourceTable implements Destination, AutoCloseable {
     public LongSupplier upload(int batch) {
         DataFile data = dataFile(lake.describe(batches.apply(batch)), workload.firstSerial(batch));
         if (workload.shape().keyColumns().isEmpty()) {
-            return () -> commit(table.newAppend().appendFile(data), new SmallFile(batch, data, Optional.empty()));
+            return () -> commit(() -> table.newAppend().appendFile(data), new SmallFile(batch, data, Optional.empty()));
         }
         Map<Long, Long> lastWrites = new HashMap<>();
         LongStream.concat(workload.upserts(batch), workload.deletes(batch))
                 .forEachOrdered(serial -> lastWrites.put(workload.keyOf(serial), serial));
         DeleteFile keys = equalityDeletes(List.copyOf(lastWrites.keySet()));
         Optional<DeleteFile> positions = positionDeletes(batch, data, lastWrites);
-        return () -> {
+        Supplier<SnapshotUpdate<?>> upsert = () -> {
             RowDelta delta = table.newRowDelta().addRows(data).addDeletes(keys);
             positions.ifPresent(delta::addDeletes);
-            return commit(delta, new SmallFile(batch, data, positions));
+            return delta;
         };
+        return () -> commit(upsert, new SmallFile(batch, data, positions));
     }
 
     /** Rewrites the oldest small files as one, without their dead rows. Call it and {@link #expireBefore} from one thread. */
@@ -252,8 +254,9 @@ public final class SourceTable implements Destination, AutoCloseable {
         catalog.close();
     }
 
-    private synchronized long commit(SnapshotUpdate<?> update, SmallFile added) {
-        long instant = commit(update);
+    /** The update begins under the lock, since that reloads the table, which would fail the commit that is under way. */
+    private synchronized long commit(Supplier<SnapshotUpdate<?>> update, SmallFile added) {
+        long instant = commit(update.get());
         contents.apply(added.batch());
         smallFiles.add(added);
         return instant;

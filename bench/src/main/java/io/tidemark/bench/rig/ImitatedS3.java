@@ -64,7 +64,7 @@ public final class ImitatedS3 implements AutoCloseable {
                 address,
                 minio.endpoint(),
                 pieced,
-                new S3Gateway.Manner(options.awsPath, options.putAndListMillis),
+                new S3Gateway.Manner(options.awsPath, options.putAndListMillis, forOthers && options.urls.isEmpty()),
                 scheduler);
         this.restCatalog = options.catalogMillis == null && options.urls.isEmpty()
                 ? null

@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.ToIntFunction;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.output.CountingOutputStream;
@@ -47,6 +48,7 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
 /** Stands before MinIO, and gives each request S3's delay and S3's limit for a prefix. It counts what passes. */
 final class S3Gateway implements AutoCloseable {
     private static final int MOST_REQUESTS = 4096;
+    private static final int MOST_FOR_A_SMALL_MINIO = 128;
     private static final int BUFFER_BYTES = 128 << 10;
     private static final double MEDIAN_NANOS = 30e6;
     /** It puts the p99 at 150 ms. */
@@ -61,11 +63,15 @@ final class S3Gateway implements AutoCloseable {
     /** S3 splits its keys as it sees fit. Here each folder is a prefix. */
     private record Prefix(String folder, boolean reading, int readsPerSecond) {}
 
-    /** @param asAws tells nodes to take the path that they take on AWS */
-    record Manner(boolean asAws, int putAndListMillis) {}
+    /**
+     * @param asAws tells nodes to take the path that they take on AWS
+     * @param smallMachine makes requests queue before MinIO, which takes megabytes for each that it holds
+     */
+    record Manner(boolean asAws, int putAndListMillis, boolean smallMachine) {}
 
     private final HttpHost minio;
     private final Manner manner;
+    private final Semaphore roomInMinio;
     private final PiecedObjects pieced;
     private final Scheduler scheduler;
     private final Server jetty = new Server(new QueuedThreadPool(MOST_REQUESTS));
@@ -88,6 +94,7 @@ final class S3Gateway implements AutoCloseable {
 
     S3Gateway(URI address, URI minio, PiecedObjects pieced, Manner manner, Scheduler scheduler) {
         this.manner = manner;
+        this.roomInMinio = new Semaphore(manner.smallMachine() ? MOST_FOR_A_SMALL_MINIO : MOST_REQUESTS, true);
         this.minio = HttpHost.create(minio);
         this.pieced = pieced;
         this.scheduler = scheduler;
@@ -163,7 +170,12 @@ final class S3Gateway implements AutoCloseable {
                 response.setStatus(HttpStatus.SERVICE_UNAVAILABLE_503);
                 body.write(SLOW_DOWN);
             } else if (!reading || !pieced.serve(request, response, body)) {
-                relay(request, response, body, listed != null);
+                roomInMinio.acquireUninterruptibly();
+                try {
+                    relay(request, response, body, listed != null);
+                } finally {
+                    roomInMinio.release();
+                }
             }
         } finally {
             Requests one = new Requests(1, admitted ? 0 : 1, body.getByteCount(), Math.max(0, request.getLength()));
