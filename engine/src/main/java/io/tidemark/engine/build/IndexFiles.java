@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,22 +68,26 @@ public record IndexFiles(
                         files,
                         footerPacks == null ? FooterPacks.NONE : new FooterPacks(footerPacks),
                         List.copyOf(all.keySet()))) {
+            Map<Long, CompletableFuture<Shards>> storing = new TreeMap<>();
             for (IndexSpec next : pass.order()) {
+                storing.put(next.id(), write(node, pass, Objects.requireNonNull(all.get(next))));
+            }
+            storing.forEach((id, shards) -> {
                 try {
-                    written.put(next.id(), write(node, pass, Objects.requireNonNull(all.get(next))));
+                    written.put(id, node.scheduler().await(shards));
                 } catch (TidemarkException e) {
-                    if (next.equals(index)) {
+                    if (id == index.id()) {
                         throw e;
                     }
-                    LOG.debug("Index {} leaves a shared pass: {}", next.id(), e.getMessage());
+                    LOG.debug("Index {} leaves a shared pass: {}", id, e.getMessage());
                 }
-            }
+            });
         }
         Shards own = Objects.requireNonNull(written.remove(index.id()));
         return new Shards(own.list(), own.keeper(), written.isEmpty() ? null : written);
     }
 
-    private Shards write(NodeContext node, RunWriter.Pass pass, Rider wanted) {
+    private CompletableFuture<Shards> write(NodeContext node, RunWriter.Pass pass, Rider wanted) {
         if (wanted.purpose != Purpose.LATER_FILES) {
             node.metrics()
                     .counter(BACKFILL_ROWS)
@@ -93,9 +98,9 @@ public record IndexFiles(
             case PIECE_OF_MANY -> RunUse.PIECE_OF_MANY;
             case SEGMENT, LATER_FILES -> RunUse.FINAL;
         };
-        return new Shards(
-                pass.index(wanted.index, use, wanted.output.names(node, "run")),
-                use == RunUse.FINAL ? null : node.pieces().url());
+        return pass.index(wanted.index, use, wanted.output.names(node, "run"))
+                .thenApply(shards -> new Shards(
+                        shards, use == RunUse.FINAL ? null : node.pieces().url()));
     }
 
     @Override

@@ -49,11 +49,16 @@ final class ExternalSort {
     }
 
     List<Shard> sort(Layout layout, List<FileKeys> files, RunUse use, Supplier<String> newLocation) {
+        return sort(layout, files, use, newLocation, () -> {});
+    }
+
+    /** @param computed is run once the sorter's memory is free, and the store may still be taking the last shard */
+    List<Shard> sort(Layout layout, List<FileKeys> files, RunUse use, Supplier<String> newLocation, Runnable computed) {
         long rows = files.stream().mapToLong(FileKeys::rows).sum();
         if (rows > Run.MAX_SORTED_ROWS) {
             throw new IllegalArgumentException("Cannot index " + rows + " rows in one task");
         }
-        Sorted sorted = sortInParts(layout, files, 0, (int) rows, use, newLocation);
+        Sorted sorted = sortInParts(layout, files, 0, (int) rows, use, newLocation, computed);
         if (use != RunUse.FINAL || sorted.inOrder()) {
             return sorted.shards();
         }
@@ -73,12 +78,25 @@ final class ExternalSort {
 
     /** More shards for a piece that has {@code rowsBefore} rows so far. */
     List<Shard> extend(Layout layout, int rowsBefore, FileKeys more, Supplier<String> newLocation) {
-        return sortInParts(layout, List.of(more), rowsBefore, rowsBefore + more.rows(), RunUse.PIECE, newLocation)
+        return sortInParts(
+                        layout,
+                        List.of(more),
+                        rowsBefore,
+                        rowsBefore + more.rows(),
+                        RunUse.PIECE,
+                        newLocation,
+                        () -> {})
                 .shards();
     }
 
     private Sorted sortInParts(
-            Layout layout, List<FileKeys> files, int firstOrdinal, int rows, RunUse use, Supplier<String> newLocation) {
+            Layout layout,
+            List<FileKeys> files,
+            int firstOrdinal,
+            int rows,
+            RunUse use,
+            Supplier<String> newLocation,
+            Runnable computed) {
         try (ShardWriter shards = new ShardWriter(store, scheduler, newLocation, layout, limits, use);
                 Heap.Claim share = heap.claim(HeapAccount.SORTS)) {
             int count = rows - firstOrdinal;
@@ -105,6 +123,12 @@ final class ExternalSort {
             if (sorter.heldBytes() <= limits.sortBytes() + limits.sortBytes() / 8) {
                 sorters.giveBack(layout, new Spare(sorter, Math.max(spare.mostRows(), count)));
             }
+            share.set(0);
+            // Parts that overlap have yet to be merged.
+            if (inOrder || use != RunUse.FINAL) {
+                computed.run();
+            }
+            shards.endShard();
             return new Sorted(shards.shards(), inOrder);
         }
     }

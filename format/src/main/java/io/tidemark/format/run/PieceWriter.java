@@ -91,10 +91,10 @@ final class PieceWriter {
         return rows;
     }
 
-    /** Writes the rest, and returns whether all the shards are in entry order. */
+    /** Empties the sorter into a shard that the caller ends, and returns whether all the shards are in entry order. */
     boolean finish() {
-        spill();
-        return spills == 1;
+        drain();
+        return spills == 0;
     }
 
     /** Leaves the first ordinals to another writer. Call it before any row is added. */
@@ -102,9 +102,13 @@ final class PieceWriter {
         rows = ordinal;
     }
 
-    private void spill() {
+    private void drain() {
         sorter.drainTo(encoder);
         encoder.finish();
+    }
+
+    private void spill() {
+        drain();
         shards.endShard();
         bufferedBytes = 0;
         bufferedKeyBytes = 0;

@@ -23,7 +23,7 @@ final class ReadAhead {
     // A column's size is not known until its footer is read, so the last file's stands for it, with a margin.
     // One that is larger than that is not read ahead.
     private static final double FIRST_BYTES_PER_ROW = 64;
-    private static final double MARGIN = 1.5;
+    private static final double MARGIN = 1.25;
     private static final long ALLOWED_BYTES_PER_FILE = 64 << 10;
 
     private final Scheduler scheduler;
@@ -58,13 +58,16 @@ final class ReadAhead {
             opened = nextBatch().iterator();
         }
         KeyScan scan = opened.next();
-        int rows = files.get(taken++).rows();
-        // A small file says little about the others.
-        if (scan.storedBytes() >= ALLOWED_BYTES_PER_FILE && rows > 0) {
-            bytesPerRow = MARGIN * scan.storedBytes() / rows;
+        learnFrom(scan, files.get(taken++));
+        return scan;
+    }
+
+    /** A small file says little about the others. */
+    private void learnFrom(KeyScan scan, ParquetSource file) {
+        if (scan.storedBytes() >= ALLOWED_BYTES_PER_FILE && file.rows() > 0) {
+            bytesPerRow = MARGIN * scan.storedBytes() / file.rows();
             startBatches();
         }
-        return scan;
     }
 
     private List<KeyScan> nextBatch() {
@@ -72,7 +75,9 @@ final class ReadAhead {
         if (batch == null) {
             ParquetSource file = files.get(started++);
             startBatches();
-            return List.of(open(file, bytesPerRow));
+            KeyScan scan = scanOf.apply(file);
+            learnFrom(scan, file);
+            return List.of(scan.preload(allowance(file, bytesPerRow)));
         }
         aheadBytes -= batch.allowance();
         startBatches();

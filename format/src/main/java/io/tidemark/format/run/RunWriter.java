@@ -13,10 +13,12 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -59,7 +61,7 @@ public final class RunWriter {
      * Returns the shards of a run that covers the files in this order; none if they have no rows.
      */
     public List<Shard> index(IndexSpec index, List<ParquetSource> files, RunUse use, Supplier<String> newLocation) {
-        return sort(index, null, files, file -> index.entries(parquet.open(file)), use, newLocation);
+        return sort(index, null, files, file -> index.entries(parquet.open(file)), use, newLocation, () -> {});
     }
 
     /** For several indexes of the same files, whose columns are then read together where they lie together. */
@@ -74,6 +76,7 @@ public final class RunWriter {
         private final Map<ParquetSource, ParquetReader> opened = new ConcurrentHashMap<>();
         private final SharedReads reads = new SharedReads(store.inner(), scheduler.heap());
         private final ParquetFiles shared = parquet.through(reads);
+        private final List<CompletableFuture<?>> ended = new ArrayList<>();
         private final List<ParquetSource> files;
         private final FooterPacks footers;
         private final boolean several;
@@ -93,20 +96,29 @@ public final class RunWriter {
             return order;
         }
 
-        /** As {@link RunWriter#index}. A failure leaves the pass fit for the other indexes. */
-        public List<Shard> index(IndexSpec index, RunUse use, Supplier<String> newLocation) {
+        /**
+         * As {@link RunWriter#index}, but it returns while the store is still taking the shards, so that the next index is sorted
+         * meanwhile. A failure leaves the pass fit for the other indexes.
+         */
+        public CompletableFuture<List<Shard>> index(IndexSpec index, RunUse use, Supplier<String> newLocation) {
             List<IndexSpec> later = order.subList(order.indexOf(index) + 1, order.size());
             Function<ParquetSource, KeyScan> scanOf = file -> {
                 ParquetReader reader = open(file);
                 later.forEach(other -> reads.wantLater(file, rangesOf(other, reader)));
                 return index.entries(reader);
             };
-            return sort(index, EntryShape.of(index), files, scanOf, use, newLocation);
+            CompletableFuture<Boolean> computed = new CompletableFuture<>();
+            CompletableFuture<List<Shard>> shards = scheduler.fork(() ->
+                    sort(index, EntryShape.of(index), files, scanOf, use, newLocation, () -> computed.complete(true)));
+            ended.add(shards.handle((stored, failure) -> computed.complete(true)));
+            scheduler.await(computed);
+            return shards;
         }
 
         @Override
         public void close() {
             reads.close();
+            ended.forEach(scheduler::await);
         }
 
         private ParquetReader open(ParquetSource file) {
@@ -138,13 +150,14 @@ public final class RunWriter {
             List<ParquetSource> files,
             Function<ParquetSource, KeyScan> scanOf,
             RunUse use,
-            Supplier<String> newLocation) {
+            Supplier<String> newLocation,
+            Runnable computed) {
         ReadAhead scans = new ReadAhead(scheduler, store.distance(), files, scanOf);
         List<ExternalSort.FileKeys> keys = files.stream()
                 .map(file -> new ExternalSort.FileKeys(
                         file.location(), file.rows(), sink -> runCounted(scans.next(), 0, Integer.MAX_VALUE, sink)))
                 .toList();
-        return sort.storing(shape).sort(index.layout(), keys, use, newLocation);
+        return sort.storing(shape).sort(index.layout(), keys, use, newLocation, computed);
     }
 
     /** A file's pages cannot be made smaller, so caches, sorts and merges make do with less. */

@@ -11,6 +11,9 @@ final class ShardWriter implements BlockSink, AutoCloseable {
     private static final int MAX_BLOCK_BYTES = 512 << 20;
     private static final int MAX_FLOOR_BYTES = 1 << 20;
 
+    /** A sorter yields a whole piece several times as fast as one connection sends it. */
+    private static final int MOST_BYTES_AHEAD_OF_A_DISTANT_STORE = 96 << 20;
+
     private record Open(String location, WriteBehind upload, DirectoryBuilder directory) {}
 
     private final KeptPieces store;
@@ -65,7 +68,7 @@ final class ShardWriter implements BlockSink, AutoCloseable {
             };
             open = new Open(
                     location,
-                    new WriteBehind(store.upload(location), scheduler, limits.writeBytes(), sent),
+                    new WriteBehind(store.upload(location), scheduler, limits.writeBytes(), mostWritesAhead(), sent),
                     new DirectoryBuilder(layout, piece));
         }
         DirectoryBuilder directory = open.directory();
@@ -76,6 +79,10 @@ final class ShardWriter implements BlockSink, AutoCloseable {
                 || directory.floorBytes() >= MAX_FLOOR_BYTES) {
             endShard();
         }
+    }
+
+    private int mostWritesAhead() {
+        return store.distance().near() ? 1 : MOST_BYTES_AHEAD_OF_A_DISTANT_STORE / limits.writeBytes();
     }
 
     void endShard() {
