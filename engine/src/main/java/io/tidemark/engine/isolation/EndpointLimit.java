@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 /** One worker's requests in flight at one endpoint. Each server's {@link Room} steers a limit, and the least holds. */
 final class EndpointLimit {
     /** The change of the limit's logarithm for a unit of slack. */
-    private static final double GAIN = 0.15;
+    static final double GAIN = 0.15;
 
     private static final int LEAST_FIRST_PLACES = 2;
     /** A store that takes this long begins with a place for each slot. A slower one's time is mostly travel. */

@@ -6,6 +6,7 @@ import io.tidemark.store.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Tells the queue at one endpoint from the time of pings, against their time while the workers hold back. */
 final class QueueGauge {
@@ -38,18 +39,27 @@ final class QueueGauge {
 
     private static final int PINGS_OF_A_MEASURE = 64;
     private static final int MOST_UNANSWERED = 32;
+    /** A measure's pings that are unanswered by then count with their age. Leaving the slow ones out would make it too strict. */
+    private static final Duration PATIENCE_OF_A_MEASURE = Duration.ofMillis(300);
+
     /** A young server's first measure is too kind, since its code is not yet compiled. */
     private static final Duration LIFE_OF_THE_FIRST_MEASURE = Duration.ofSeconds(8);
 
     private static final Duration LIFE_OF_A_MEASURE = Duration.ofSeconds(30);
 
+    /** Workers have cut their limits to an eighth by then. If pings are still slow, they are probably not the cause. */
+    private static final double LOSS_THAT_CALLS_FOR_A_MEASURE = Math.log(8) / EndpointLimit.GAIN;
+
+    private record Ping(long startNanos, CompletableFuture<Long> nanos) {}
+
     private final Scheduler scheduler;
     private final ObjectStore store;
-    private final List<Long> measured = new ArrayList<>();
+    private final List<Ping> measured = new ArrayList<>();
     private List<Long> usual = List.of();
     private Use use;
     private double allowed;
     private double slack;
+    private double mostSlack;
     private boolean measuring;
     /** When a measure's pings may begin, or else when the next measure is due. */
     private long dueNanos;
@@ -73,7 +83,7 @@ final class QueueGauge {
 
     /** @param drain how long the workers need to hear of it, and to end their requests */
     synchronized void measureIfDue(Duration drain) {
-        if (!measuring && isDue()) {
+        if (!measuring && (isDue() || mostSlack - slack > LOSS_THAT_CALLS_FOR_A_MEASURE)) {
             measuring = true;
             dueNanos = scheduler.nanoTime() + drain.toNanos();
         }
@@ -85,47 +95,68 @@ final class QueueGauge {
 
     /** Does not wait for the answer. */
     synchronized void ping() {
-        if (unanswered < MOST_UNANSWERED && (measuring ? isDue() : !usual.isEmpty())) {
+        if (measuring && !holdsBack()) {
+            endMeasureIfAnswered();
+        } else if (unanswered < MOST_UNANSWERED && (measuring ? isDue() : !usual.isEmpty())) {
             unanswered++;
-            boolean ofMeasure = measuring;
+            Ping ping = new Ping(scheduler.nanoTime(), new CompletableFuture<>());
+            if (measuring) {
+                measured.add(ping);
+            } else {
+                var unused = ping.nanos.thenAccept(this::steerBy);
+            }
             String location = use.absent;
-            var unused = scheduler.start(() -> ping(location, ofMeasure));
+            var unused = scheduler.start(() -> ping(location, ping));
         }
     }
 
     synchronized Room room() {
-        return new Room(slack, usual.isEmpty() ? 0 : (long) Math.exp(allowed) - use.waiter.otherNanos, measuring);
+        return new Room(slack, usual.isEmpty() ? 0 : (long) Math.exp(allowed) - use.waiter.otherNanos, holdsBack());
+    }
+
+    /** Requests that come behind a measure's last ping cannot slow it. */
+    private boolean holdsBack() {
+        return measuring && measured.size() < PINGS_OF_A_MEASURE;
     }
 
     private boolean isDue() {
         return scheduler.nanoTime() - dueNanos >= 0;
     }
 
-    private void ping(String location, boolean ofMeasure) {
+    private void ping(String location, Ping ping) {
         long startNanos = scheduler.nanoTime();
         try {
             store.ping(location);
         } catch (TidemarkException refused) {
             // A refusal has waited in the same queue.
         } finally {
-            took(scheduler.nanoTime() - startNanos, ofMeasure);
+            synchronized (this) {
+                unanswered--;
+            }
+            ping.nanos.complete(scheduler.nanoTime() - startNanos);
         }
     }
 
-    private synchronized void took(long nanos, boolean ofMeasure) {
-        unanswered--;
-        if (!ofMeasure) {
-            slack += Math.max(-MOST_LOST_BY_ONE, allowed - use.waiter.timeWith(nanos));
-        } else if (measuring) {
-            measured.add(nanos);
-            if (measured.size() == PINGS_OF_A_MEASURE) {
-                usual = List.copyOf(measured);
-                measured.clear();
-                measuring = false;
-                dueNanos =
-                        scheduler.nanoTime() + (allowed == 0 ? LIFE_OF_THE_FIRST_MEASURE : LIFE_OF_A_MEASURE).toNanos();
-                setAllowed();
-            }
+    private synchronized void steerBy(long nanos) {
+        slack += Math.max(-MOST_LOST_BY_ONE, allowed - use.waiter.timeWith(nanos));
+        mostSlack = Math.max(mostSlack, slack);
+    }
+
+    private void endMeasureIfAnswered() {
+        long now = scheduler.nanoTime();
+        if (measured.stream().allMatch(ping -> ping.nanos.isDone())
+                || now - measured.getLast().startNanos > PATIENCE_OF_A_MEASURE.toNanos()) {
+            dueNanos = now + (usual.isEmpty() ? LIFE_OF_THE_FIRST_MEASURE : LIFE_OF_A_MEASURE).toNanos();
+            usual = measured.stream()
+                    .map(ping -> ping.nanos.getNow(now - ping.startNanos))
+                    .toList();
+            measured.clear();
+            measuring = false;
+            double allowedBefore = allowed;
+            setAllowed();
+            // The store is slower even without the workers, so they get back what they gave up for nothing.
+            slack = allowed - allowedBefore > RISE_ALLOWED ? mostSlack : slack;
+            mostSlack = slack;
         }
     }
 

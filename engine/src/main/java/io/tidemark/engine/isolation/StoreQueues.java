@@ -18,8 +18,9 @@ import java.util.function.Supplier;
 public final class StoreQueues {
     private static final Duration BETWEEN_REVIEWS = Duration.ofMillis(500);
     private static final Duration BETWEEN_PINGS = Duration.ofMillis(20);
-    private static final Duration BETWEEN_PINGS_OF_A_MEASURE = Duration.ofMillis(4);
+    private static final Duration BETWEEN_PINGS_OF_A_MEASURE = Duration.ofMillis(2);
     private static final Duration BETWEEN_ANY_TWO_PINGS = Duration.ofMillis(2);
+    private static final int MOST_MEASURES_AT_ONCE = 4;
     private static final Duration LONG_REQUEST = Duration.ofMillis(100);
     private static final long LOOKUP_MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -40,6 +41,7 @@ public final class StoreQueues {
     private final Map<String, QueueGauge> gauges = new HashMap<>();
     private volatile Map<String, QueueGauge> inUse = Map.of();
     private volatile long lookupsUntilNanos;
+    private long pingedNanos;
 
     public StoreQueues(Scheduler scheduler, ObjectStore store, Workers workers) {
         this.scheduler = scheduler;
@@ -47,6 +49,7 @@ public final class StoreQueues {
         this.endpoints = new EndpointsInUse(store);
         this.workers = workers;
         this.lookupsUntilNanos = scheduler.nanoTime();
+        this.pingedNanos = lookupsUntilNanos;
     }
 
     public void watch(Lifetime lifetime, Supplier<List<Writers>> writers) {
@@ -81,13 +84,20 @@ public final class StoreQueues {
         inUse = found;
     }
 
+    /** Workers hold back during a measure, so among many stores a few are measured quickly, and not all slowly. */
     private void ping() {
         List<QueueGauge> timed = timed();
         boolean anyTask = !timed.isEmpty() && workers.haveTasks();
-        boolean longTasks = anyTask && workers.haveLongTasks();
+        boolean steers = anyTask && scheduler.since(pingedNanos).compareTo(betweenPings(timed)) >= 0;
+        if (steers) {
+            pingedNanos = scheduler.nanoTime();
+        }
+        boolean longTasks = steers && workers.haveLongTasks();
+        long measures = timed.stream().filter(QueueGauge::isMeasuring).count();
         for (QueueGauge gauge : timed) {
-            if (anyTask) {
+            if (anyTask && measures < MOST_MEASURES_AT_ONCE && !gauge.isMeasuring()) {
                 gauge.measureIfDue(workers.betweenNews().plus(LONG_REQUEST));
+                measures += gauge.isMeasuring() ? 1 : 0;
             }
             if (longTasks || gauge.isMeasuring()) {
                 gauge.ping();
@@ -97,10 +107,14 @@ public final class StoreQueues {
 
     private Duration untilNextPings() {
         List<QueueGauge> timed = timed();
-        Duration wanted = timed.stream().anyMatch(QueueGauge::isMeasuring) ? BETWEEN_PINGS_OF_A_MEASURE : BETWEEN_PINGS;
-        return timed.isEmpty()
-                ? BETWEEN_REVIEWS
-                : Collections.max(List.of(wanted, BETWEEN_ANY_TWO_PINGS.multipliedBy(timed.size())));
+        if (timed.isEmpty()) {
+            return BETWEEN_REVIEWS;
+        }
+        return timed.stream().anyMatch(QueueGauge::isMeasuring) ? BETWEEN_PINGS_OF_A_MEASURE : betweenPings(timed);
+    }
+
+    private static Duration betweenPings(List<QueueGauge> timed) {
+        return Collections.max(List.of(BETWEEN_PINGS, BETWEEN_ANY_TWO_PINGS.multipliedBy(timed.size())));
     }
 
     private List<QueueGauge> timed() {

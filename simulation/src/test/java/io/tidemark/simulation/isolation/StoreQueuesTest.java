@@ -160,6 +160,17 @@ class StoreQueuesTest {
     }
 
     @Test
+    void aDistantStoreThatSlowsByItselfDoesNotStopTheWorkers() {
+        own.becomeDistant(1000);
+        commit(OWN, new Writers(true, null));
+        build(OWN, 1);
+        Seen before = watch(12);
+        own.travelMillis *= 1.5;
+
+        assertThat(watch(20).readsPerSecond).isGreaterThan(0.8 * before.readsPerSecond / 1.5);
+    }
+
+    @Test
     void aDistantStoresQueueShowsThroughItsRandomTimes() {
         own.becomeDistant(4);
         commit(OWN, new Writers(true, null));
