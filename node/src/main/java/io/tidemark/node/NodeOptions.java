@@ -152,7 +152,9 @@ public final class NodeOptions {
         return this;
     }
 
-    public static int slotsFor(int wanted, long heapBytes) {
+    /** @param remoteStore tasks then wait for it half of the time */
+    public static int slotsFor(int cores, boolean remoteStore, long heapBytes) {
+        int wanted = cores * (remoteStore ? SLOTS_PER_CORE_WITH_REMOTE_STORE : 1);
         return Math.clamp(heapBytes / HEAP_BYTES_PER_SLOT, 1, wanted);
     }
 
@@ -196,8 +198,8 @@ public final class NodeOptions {
             throw ErrorCode.INVALID.error("Invalid number of slots " + slots + ": it must be at least 1");
         }
         Runtime runtime = Runtime.getRuntime();
-        int wanted = runtime.availableProcessors() * (remoteStore ? SLOTS_PER_CORE_WITH_REMOTE_STORE : 1);
-        return Objects.requireNonNullElse(slots, slotsFor(wanted, runtime.maxMemory()));
+        return Objects.requireNonNullElse(
+                slots, slotsFor(runtime.availableProcessors(), remoteStore, runtime.maxMemory()));
     }
 
     /** A worker's heap is mostly for sorting. */

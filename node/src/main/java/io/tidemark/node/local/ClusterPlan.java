@@ -26,7 +26,7 @@ final class ClusterPlan {
     private static final int FIRST_PORT = 10_000;
 
     private static final int LAST_PORT = 15_999;
-    private static final long NURSERY_MIB_PER_SLOT = 64;
+    private static final long NURSERY_MIB_PER_CORE = 64;
     private static final List<String> JVM_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
@@ -118,7 +118,7 @@ final class ClusterPlan {
                         "-XX:MetaspaceSize=128m",
                         "-Xms" + share.heapMib() / 2 + "m",
                         // Bulk buffers are reused, so a small nursery will do, and it touches less fresh memory.
-                        "-Xmn" + Math.min(share.heapMib() / 4, NURSERY_MIB_PER_SLOT * share.slots()) + "m")
+                        "-Xmn" + Math.min(share.heapMib() / 4, NURSERY_MIB_PER_CORE * share.cores()) + "m")
                 : List.of("-XX:+UseZGC");
     }
 

@@ -3,6 +3,7 @@ package io.tidemark.node.local;
 import com.sun.management.OperatingSystemMXBean;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.node.NodeOptions;
+import io.tidemark.store.Locations;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.Objects;
@@ -30,10 +31,12 @@ record Machine(int cores, long memoryMib) {
 
     Share worker(ClusterOptions options) {
         int ownCores = coresOfEach(options.workers);
-        long wanted = WORKER_BASE_MIB + MIB_PER_SLOT * Objects.requireNonNullElse(options.slots, ownCores);
+        boolean remote = Locations.isS3Uri(options.store) || options.nodeArguments.contains("--store-delay");
+        int mostSlots = NodeOptions.slotsFor(ownCores, remote, Long.MAX_VALUE);
+        long wanted = WORKER_BASE_MIB + MIB_PER_SLOT * Objects.requireNonNullElse(options.slots, mostSlots);
         long fitting = Math.clamp(memoryMib * 35 / 100 / options.workers.count, LEAST_HEAP_MIB, wanted);
         long heapMib = Objects.requireNonNullElse(options.workers.heapMib, fitting);
-        int slots = NodeOptions.slotsFor(ownCores, heapMib << 20);
+        int slots = NodeOptions.slotsFor(ownCores, remote, heapMib << 20);
         return new Share(ownCores, heapMib, Objects.requireNonNullElse(options.slots, slots));
     }
 
