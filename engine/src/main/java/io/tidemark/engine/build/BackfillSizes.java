@@ -14,8 +14,9 @@ import java.util.List;
  *
  * @param taskRows as in the settings
  * @param rowsPerSecond the build's limit, or 0
+ * @param distant each task waits a third of a second for the store, however small it is
  */
-record BackfillSizes(long taskRows, int slots, long rowsPerSecond) implements Sizes {
+record BackfillSizes(long taskRows, int slots, long rowsPerSecond, boolean distant) implements Sizes {
     /** Bounds the pieces and the ranges of a segment, and so the reads of its merge. */
     static final int MAX_FAN = 512;
 
@@ -24,6 +25,9 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) implements Si
     // The smallest pieces take this part of what one slot does, which bounds the wait for the last.
     private static final int SMALLEST_PIECES_PER_SLOT = 12;
     private static final int RANGES_PER_SLOT = 4;
+    // At a distant store, a slot's share is cut only into tasks that compute for as long as they wait.
+    private static final int DISTANT_SHARE_OF_TASK_ROWS = 2;
+    private static final int LEAST_DISTANT_PIECES_PER_SLOT = 3;
     // A request costs about as much as merging this many entries.
     private static final int ENTRIES_PER_READ = 1 << 15;
     // Up to this many tasks, keeping slots busy is worth the smaller reads. Beyond it the store is the limit.
@@ -36,7 +40,8 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) implements Si
     @Override
     public long pieceRows(long segmentRows, long rowsLeft) {
         long mostPieces = Math.min((long) SMALLEST_PIECES_PER_SLOT * slots, Math.max(2L * AMPLE_FAN, slots));
-        long tapered = Math.max(rowsLeft * 2 / (3L * slots), segmentRows / mostPieces);
+        long least = Math.max(segmentRows / mostPieces, worthTheWait(segmentRows / LEAST_DISTANT_PIECES_PER_SLOT));
+        long tapered = Math.max(rowsLeft * 2 / (3L * slots), least);
         long wanted = isSmall(segmentRows) ? largestRows() : Math.clamp(tapered, smallestRows(), largestRows());
         // A throttled build takes small pieces, so that its load and its progress are even.
         long allowed = rowsPerSecond == 0 ? Long.MAX_VALUE : Math.ceilDiv(rowsPerSecond, 2);
@@ -82,11 +87,19 @@ record BackfillSizes(long taskRows, int slots, long rowsPerSecond) implements Si
         if (pieces == 1 && isSmall(segmentRows)) {
             return 1;
         }
-        long rows = Math.clamp(segmentRows / ((long) RANGES_PER_SLOT * slots), smallestRows(), largestRows());
+        long rows = Math.clamp(
+                Math.max(segmentRows / ((long) RANGES_PER_SLOT * slots), worthTheWait(segmentRows)),
+                smallestRows(),
+                largestRows());
         long worthReading = Math.max(Math.min(slots, AMPLE_FAN), segmentRows / ENTRIES_PER_READ / Math.max(1, pieces));
         long ranges = Math.max(
                 Math.ceilDiv(segmentRows, 2 * largestRows()), Math.min(Math.ceilDiv(segmentRows, rows), worthReading));
         return Math.clamp(ranges < slots ? ranges : Math.round((double) ranges / slots) * slots, 1, MAX_FAN);
+    }
+
+    /** The least rows of a task, unless that leaves a slot with no share of these. */
+    private long worthTheWait(long rows) {
+        return distant ? Math.min(taskRows / DISTANT_SHARE_OF_TASK_ROWS, rows / slots) : 0;
     }
 
     /** One task sorts this much in about the time that it takes to hand out a merge, and its piece needs none. */

@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
 final class FinalCheck {
     private static final Logger LOG = LoggerFactory.getLogger(FinalCheck.class);
     private static final int PAYMENTS_BEFORE_A_CUT = 2;
+    /** Of the debt that a cut may leave. A ready index of such a table owes about as much between two payments. */
+    private static final double NOT_WORTH_A_PAYMENT = 1.0 / 32;
+
     private static final int PAYMENTS_BEFORE_A_WARNING = 8;
 
     private final Term term;
@@ -54,7 +57,9 @@ final class FinalCheck {
                 payer.payAll(job);
                 Debt left = debt(term.state());
                 boolean halved = left.weight() < debt(job.snapshot()).weight() / 2;
-                if (payments >= PAYMENTS_BEFORE_A_CUT && !halved && passes(new IndexReadied(index.id(), job.pin()))) {
+                boolean gainsLittle =
+                        left.weight() <= NOT_WORTH_A_PAYMENT || (payments >= PAYMENTS_BEFORE_A_CUT && !halved);
+                if (gainsLittle && passes(new IndexReadied(index.id(), job.pin()))) {
                     return;
                 }
                 if (payments == PAYMENTS_BEFORE_A_WARNING && !halved && !left.isSmall()) {

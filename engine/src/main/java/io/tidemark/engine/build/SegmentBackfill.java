@@ -4,13 +4,13 @@ import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
+import io.tidemark.format.run.Cut;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Run;
 import io.tidemark.timeline.change.PieceSorted;
 import io.tidemark.timeline.change.SegmentCut;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Segment;
-import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one segment of a backfill into a run, going on from whatever the timeline has recorded. */
@@ -68,30 +67,31 @@ final class SegmentBackfill {
      */
     CompletableFuture<?> start(Segment segment, Runnable offered) {
         if (segment.cuts() != null) {
-            return term.scheduler().start(() -> merger(segment).resume());
+            return term.scheduler()
+                    .start(() -> new SegmentMerge(
+                                    term, job, index, pacer, segment, CompletableFuture.completedFuture(segment))
+                            .resume());
         }
         long rows = retainedRows(segment.fromId(), segment.toId());
         footers.place(term.state().retainedFiles(segment.fromId(), segment.toId()));
-        TaskGroup group = sizes(rows).sortingGroup();
-        Map<Long, Supplier<CompletableFuture<Run>>> sorts = passes.inTurn(() -> offer(segment, rows, group));
+        TaskGroup group = sizes(rows).sortingGroup().onAtMost(Enlisting.workersFor(term));
+        Map<Long, Supplier<CompletableFuture<Segment.Piece>>> sorts = passes.inTurn(() -> offer(segment, rows, group));
         offered.run();
         passes.awaitExpected();
-        Map<Long, CompletableFuture<Run>> sorting = new TreeMap<>();
+        Map<Long, CompletableFuture<Segment.Piece>> sorting = new TreeMap<>();
         sorts.forEach((fromId, sort) -> {
             job.check();
             sorting.put(fromId, job.vital(sort.get()));
         });
         term.board().seal(group);
-        return term.scheduler()
-                .start(() -> merger(cut(segment, rows, List.copyOf(sorting.values())))
-                        .run());
+        return term.scheduler().start(() -> cutAndMerge(segment, rows, job.awaitAll(List.copyOf(sorting.values()))));
     }
 
     /** By first file id, what queues each gap's sorting, in the order for that. */
-    private Map<Long, Supplier<CompletableFuture<Run>>> offer(Segment segment, long rows, TaskGroup group) {
+    private Map<Long, Supplier<CompletableFuture<Segment.Piece>>> offer(Segment segment, long rows, TaskGroup group) {
         List<Gap> gaps = unsorted(segment, rows);
         gaps.sort(Comparator.comparingLong(Gap::rowsLeft).reversed());
-        Map<Long, Supplier<CompletableFuture<Run>>> sorts = new LinkedHashMap<>();
+        Map<Long, Supplier<CompletableFuture<Segment.Piece>>> sorts = new LinkedHashMap<>();
         // Small files are mostly recent uploads. Read all at once, they would swamp the stores that writers use.
         for (Gap gap : Groups.spread(gaps, Gap::manyFiles)) {
             if (gap.begun() instanceof Run begun) {
@@ -110,20 +110,17 @@ final class SegmentBackfill {
         return sorts;
     }
 
-    private Segment cut(Segment segment, long rows, List<CompletableFuture<Run>> sorting) {
-        List<Run> pieces = Stream.concat(
-                        segment.pieces().values().stream()
-                                .filter(piece -> !piece.partial())
-                                .map(Segment.Piece::run),
-                        job.awaitAll(sorting).stream())
-                .toList();
-
-        // The merge must read the pieces that the timeline accepted, which an earlier attempt may have made.
-        TableState cut = term.record(
-                        new SegmentCut(index.id(), segment.fromId(), sizes(rows).cuts(index.layout(), pieces, rows)))
-                .state();
-        return Objects.requireNonNull(
-                cut.index(index.id()).backfill().segments().get(segment.fromId()));
+    private void cutAndMerge(Segment begun, long rows, List<Segment.Piece> newPieces) {
+        Segment sorted = begun;
+        for (Segment.Piece piece : newPieces) {
+            sorted = sorted.plus(piece);
+        }
+        List<Cut> cuts = sizes(rows).cuts(index.layout(), sorted.pieceRuns(), rows);
+        CompletableFuture<Segment> accepted = job.record(new SegmentCut(index.id(), begun.fromId(), cuts))
+                .thenApply(cut -> Objects.requireNonNull(
+                        cut.state().index(index.id()).backfill().segments().get(begun.fromId())));
+        var unused = term.sequencer().flush();
+        new SegmentMerge(term, job, index, pacer, sorted.cutAt(new Segment.Cuts(0, cuts)), accepted).run();
     }
 
     private long retainedRows(long fromId, long toId) {
@@ -143,7 +140,7 @@ final class SegmentBackfill {
     }
 
     private Sizes sizes(long segmentRows) {
-        return Sizes.of(segmentRows, term.settings(), term.board().slots(), pacer.rowsPerSecond());
+        return Sizes.of(segmentRows, term, Enlisting.workersFor(term), pacer.rowsPerSecond());
     }
 
     private List<Gap> unsorted(Segment segment, long segmentRows) {
@@ -181,7 +178,7 @@ final class SegmentBackfill {
             this.segmentRows = segmentRows;
             this.sizes = sizes(segmentRows);
             this.allRows = rowsFrom(segment.fromId());
-            int slots = term.board().slots();
+            int slots = term.board().slotsOf(Enlisting.workersFor(term));
             long pieceRows = sizes.pieceRows(segmentRows, allRows);
             boolean requestsBind = !term.node().store().distance().near() && pacer.rowsPerSecond() == 0;
             this.fronts = requestsBind ? Math.clamp(slots / 2, 1, MOST_FRONTS) : 1;
@@ -253,7 +250,8 @@ final class SegmentBackfill {
         }
     }
 
-    private CompletableFuture<Run> sortInSteps(Segment segment, long segmentRows, Gap gap, Run begun, TaskGroup group) {
+    private CompletableFuture<Segment.Piece> sortInSteps(
+            Segment segment, long segmentRows, Gap gap, Run begun, TaskGroup group) {
         return steps.finish(
                         segment.fromId(),
                         new Segment.Piece(gap.fromId(), gap.toId(), begun, true),
@@ -262,23 +260,19 @@ final class SegmentBackfill {
                 .thenApply(run -> record(segment, new Segment.Piece(gap.fromId(), gap.toId(), run)));
     }
 
-    private CompletableFuture<Run> sortInTime(Segment segment, Gap gap, Passes.Offer offer, TaskGroup group) {
+    private CompletableFuture<Segment.Piece> sortInTime(Segment segment, Gap gap, Passes.Offer offer, TaskGroup group) {
         Pacer.Payment payment = pacer.pay(job, retainedRows(gap.fromId(), gap.toId()));
         Supplier<List<DataFile>> files =
                 () -> term.state().retainedFiles(gap.fromId(), gap.toId()).toList();
         return offer.sort(files, group).thenApply(piece -> {
-            Run run = record(segment, piece);
+            record(segment, piece);
             payment.taskEnded();
-            return run;
+            return piece;
         });
     }
 
-    private Run record(Segment segment, Segment.Piece piece) {
+    private Segment.Piece record(Segment segment, Segment.Piece piece) {
         job.record(new PieceSorted(index.id(), segment.fromId(), piece));
-        return piece.run();
-    }
-
-    private SegmentMerge merger(Segment segment) {
-        return new SegmentMerge(term, job, index, pacer, segment);
+        return piece;
     }
 }

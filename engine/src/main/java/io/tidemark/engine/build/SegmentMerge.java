@@ -1,5 +1,6 @@
 package io.tidemark.engine.build;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
@@ -15,6 +16,7 @@ import io.tidemark.format.run.Run;
 import io.tidemark.format.run.Shard;
 import io.tidemark.timeline.change.RangeMerged;
 import io.tidemark.timeline.state.Segment;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +26,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Has workers merge the ranges of a sorted segment that the timeline has not recorded yet. */
-record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment segment) {
+/**
+ * Has workers merge the ranges of a sorted segment that the timeline has not recorded yet.
+ *
+ * @param segment as the timeline is about to have it, so that the tasks need not wait for the record of its cuts
+ * @param accepted as the timeline has it, with the instant of its cuts
+ */
+record SegmentMerge(
+        Term term, Job job, IndexSpec index, Pacer pacer, Segment segment, CompletableFuture<Segment> accepted) {
     /** Every merge makes a request for each clipping task, and all of them wait for the slowest. */
     private static final int LEAST_CLIPPING_TASKS = 32;
 
@@ -47,13 +55,15 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
     private void merge(boolean resumed) {
         Segment.Cuts cuts = Objects.requireNonNull(segment.cuts());
         List<Run> pieces = segment.pieceRuns();
+        CompletableFuture<Long> cutInstant = job.vital(term.scheduler().fork(() -> instantOfCuts(job.await(accepted))));
         if (cuts.points().isEmpty() && needsNoMerge(pieces)) {
             job.record(new RangeMerged(
                     index.id(),
                     segment.fromId(),
-                    cuts.instant(),
+                    job.await(cutInstant),
                     0,
                     pieces.getFirst().shards()));
+            hurryRecords();
             return;
         }
         List<Integer> wanted = IntStream.rangeClosed(0, cuts.points().size())
@@ -63,14 +73,17 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
         long rows = IndexTasks.coveredRows(pieces);
         PieceHolders keepers = new PieceHolders(segment);
         boolean large = Sizes.isLarge(rows, term.settings());
-        MergeReceipts receipts = large ? new MergeReceipts(term.node(), job, MergeReceipts.nameOf(segment)) : null;
+        MergeReceipts receipts =
+                large ? new MergeReceipts(term.node(), job, MergeReceipts.nameOf(job.await(accepted))) : null;
         Map<Integer, CompletableFuture<List<Shard>>> merged = new TreeMap<>();
         List<CompletableFuture<Void>> recorded = new ArrayList<>();
         for (int range : wanted) {
             CompletableFuture<List<Shard>> result = new CompletableFuture<>();
             merged.put(range, result);
-            recorded.add(job.vital(result.thenAccept(shards ->
-                    job.record(new RangeMerged(index.id(), segment.fromId(), cuts.instant(), range, shards)))));
+            recorded.add(job.vital(result.thenAcceptBoth(
+                    cutInstant,
+                    (shards, instant) ->
+                            job.record(new RangeMerged(index.id(), segment.fromId(), instant, range, shards)))));
         }
         List<Integer> places = IntStream.range(0, wanted.size()).boxed().toList();
         if (resumed && receipts != null) {
@@ -81,8 +94,8 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
         RangeTasks tasks = large
                 ? ofClippings(pieces, cuts.points(), wanted, keepers, receipts)
                 : ofWholePieces(pieces, cuts.points(), wanted, keepers);
-        TaskGroup group =
-                Sizes.of(rows, term.settings(), term.board().slots(), 0).mergingGroup();
+        int workers = Enlisting.workersFor(term);
+        TaskGroup group = Sizes.of(rows, term, workers, 0).mergingGroup().onAtMost(workers);
         for (int place : places) {
             CompletableFuture<List<Shard>> result = Objects.requireNonNull(merged.get(wanted.get(place)));
             if (!result.isDone()) {
@@ -98,6 +111,26 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
         }
         term.board().seal(group);
         job.awaitAll(recorded);
+        hurryRecords();
+    }
+
+    /** The merged ordinals hold only for the pieces that the timeline accepted, which an earlier attempt may have made. */
+    private long instantOfCuts(Segment recorded) {
+        if (!contentOf(recorded).equals(contentOf(segment))) {
+            throw ErrorCode.REFUSED.error("The merge begins again, with the pieces that were recorded");
+        }
+        return Objects.requireNonNull(recorded.cuts()).instant();
+    }
+
+    private static List<?> contentOf(Segment segment) {
+        return segment.pieceRuns().stream()
+                .map(piece -> List.of(LongBuffer.wrap(piece.fileIds()), piece.shards()))
+                .toList();
+    }
+
+    /** Everything waits for the last range's record, so that does not wait for a commit to ride with. */
+    private void hurryRecords() {
+        var unused = term.sequencer().flush();
     }
 
     private RangeTasks ofWholePieces(List<Run> pieces, List<Cut> cuts, List<Integer> wanted, PieceHolders keepers) {
@@ -120,7 +153,7 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
                 .mapToLong(source -> source.address().directoryLength())
                 .sum();
         double bytesPerTask = Math.min(MOST_DIRECTORY_BYTES_PER_TASK, bytes / LEAST_CLIPPING_TASKS);
-        TaskGroup clipping = new TaskGroup(Lane.BUILD, true);
+        TaskGroup clipping = new TaskGroup(Lane.BUILD, true).onAtMost(Enlisting.workersFor(term));
         List<CompletableFuture<ClipPieces.Written>> running =
                 Groups.packed(sources, source -> source.address().directoryLength() / bytesPerTask).stream()
                         .map(some -> job.run(

@@ -2,6 +2,7 @@ package io.tidemark.engine.build;
 
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.job.Term;
 import io.tidemark.format.run.Cut;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Run;
@@ -12,10 +13,14 @@ sealed interface Sizes permits BackfillSizes, LargeSizes {
     /** By default a large segment has over 2^31 rows. */
     int SHARE_OF_A_FULL_SEGMENT_THAT_IS_LARGE = 32;
 
-    static Sizes of(long segmentRows, Settings settings, int slots, long rowsPerSecond) {
+    /** @param workers those that the build is worth */
+    static Sizes of(long segmentRows, Term term, int workers, long rowsPerSecond) {
+        Settings settings = term.settings();
+        int slots = term.board().slotsOf(workers);
+        boolean distant = !term.node().store().distance().near();
         return isLarge(segmentRows, settings)
                 ? new LargeSizes(settings.taskRows(), slots, rowsPerSecond)
-                : new BackfillSizes(settings.taskRows(), slots, rowsPerSecond);
+                : new BackfillSizes(settings.taskRows(), slots, rowsPerSecond, distant);
     }
 
     static boolean isLarge(long segmentRows, Settings settings) {

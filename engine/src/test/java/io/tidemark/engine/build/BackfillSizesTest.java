@@ -14,7 +14,7 @@ class BackfillSizesTest {
 
     @Test
     void piecesShrinkAsTheWorkRunsOut() {
-        BackfillSizes sizes = new BackfillSizes(TASK_ROWS, 8, 0);
+        BackfillSizes sizes = new BackfillSizes(TASK_ROWS, 8, 0, false);
         assertThat(sizes.pieceRows(ROWS, ROWS)).isEqualTo(6 << 20);
         assertThat(sizes.pieceRows(ROWS, 60_000_000)).isEqualTo(5_000_000);
         assertThat(sizes.pieceRows(ROWS, 1)).isEqualTo(ROWS / 96);
@@ -22,23 +22,39 @@ class BackfillSizesTest {
 
     @Test
     void aThrottledBuildTakesHalfASecondAtATimeUnlessThatMakesTooManyPieces() {
-        assertThat(new BackfillSizes(TASK_ROWS, 8, 2_000_000).pieceRows(ROWS, ROWS))
+        assertThat(new BackfillSizes(TASK_ROWS, 8, 2_000_000, false).pieceRows(ROWS, ROWS))
                 .isEqualTo(1_000_000);
-        assertThat(new BackfillSizes(TASK_ROWS, 8, 10).pieceRows(ROWS, ROWS)).isEqualTo(ROWS / BackfillSizes.MAX_FAN);
+        assertThat(new BackfillSizes(TASK_ROWS, 8, 10, false).pieceRows(ROWS, ROWS))
+                .isEqualTo(ROWS / BackfillSizes.MAX_FAN);
     }
 
     @Test
     void aSmallSegmentIsOnePieceAndOneRange() {
-        BackfillSizes sizes = new BackfillSizes(TASK_ROWS, 8, 0);
+        BackfillSizes sizes = new BackfillSizes(TASK_ROWS, 8, 0, false);
         assertThat(sizes.pieceRows(1_000_000, 1_000_000)).isGreaterThan(1_000_000);
         assertThat(sizes.ranges(1_000_000, 1)).isEqualTo(1);
         assertThat(sizes.pieceRows(2_000_000, 2_000_000)).isLessThan(500_000);
     }
 
     @Test
+    void atADistantStoreTasksAreWorthTheirWait() {
+        BackfillSizes sizes = new BackfillSizes(TASK_ROWS, 36, 0, true);
+        assertThat(sizes.pieceRows(100_000_000, 1)).isEqualTo(100_000_000 / 3 / 36);
+        assertThat(sizes.pieceRows(ROWS, 1)).isEqualTo(TASK_ROWS / 2);
+        assertThat(sizes.ranges(100_000_000, 100)).isEqualTo(36);
+    }
+
+    @Test
+    void aBuildIsWorthAWorkerForEachEightMillionRowsUntilTheirCallsOutweighThat() {
+        assertThat(Enlisting.workersFor(1_000_000, 10, TASK_ROWS)).isEqualTo(4);
+        assertThat(Enlisting.workersFor(1_000_000_000, 7_630, TASK_ROWS)).isBetween(100, 150);
+        assertThat(Enlisting.workersFor(30_000_000_000L, 240_000, TASK_ROWS)).isBetween(1000, 1100);
+    }
+
+    @Test
     void rangesComeInWholeRounds() {
-        assertThat(new BackfillSizes(TASK_ROWS, 8, 0).ranges(ROWS, 50)).isEqualTo(48);
-        assertThat(new BackfillSizes(TASK_ROWS, 0, 0).ranges(0, 0)).isEqualTo(1);
+        assertThat(new BackfillSizes(TASK_ROWS, 8, 0, false).ranges(ROWS, 50)).isEqualTo(48);
+        assertThat(new BackfillSizes(TASK_ROWS, 0, 0, false).ranges(0, 0)).isEqualTo(1);
     }
 
     @Test
@@ -54,8 +70,11 @@ class BackfillSizesTest {
     @Test
     void manySlotsDoNotMakeAShuffleOfTinyReads() {
         long rows = 1_500_000_000;
-        assertThat(new BackfillSizes(TASK_ROWS, 100, 0).pieceRows(rows, 1)).isEqualTo(rows / 256);
-        assertThat(new BackfillSizes(TASK_ROWS, 100, 0).ranges(rows, 240)).isEqualTo(200);
-        assertThat(new BackfillSizes(TASK_ROWS, 1000, 0).ranges(rows, 512)).isEqualTo(128);
+        assertThat(new BackfillSizes(TASK_ROWS, 100, 0, false).pieceRows(rows, 1))
+                .isEqualTo(rows / 256);
+        assertThat(new BackfillSizes(TASK_ROWS, 100, 0, false).ranges(rows, 240))
+                .isEqualTo(200);
+        assertThat(new BackfillSizes(TASK_ROWS, 1000, 0, false).ranges(rows, 512))
+                .isEqualTo(128);
     }
 }

@@ -18,19 +18,33 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ManyWorkersTest {
-    private static final int ROWS_PER_WORKER = 64;
+    private static final int ROWS_PER_FILE = 64;
     private static final Predicate<Call> TO_THE_STORE = call -> call.to().equals(Call.STORE);
     private static final Predicate<Call> INTRODUCTIONS = call -> call.subject().equals("introduction");
     private static final Predicate<Call> FOR_PIECES = call -> call.subject().equals("piece");
 
     @Test
     void storeRequestsAndIntroductionsGrowInStepWithTheWorkers() {
-        List<Call> ofFew = callsToJoinAndBuild(8);
-        List<Call> ofMany = callsToJoinAndBuild(32);
+        List<Call> ofFew = callsToJoinAndBuild(8, 8);
+        List<Call> ofMany = callsToJoinAndBuild(32, 32);
 
         assertThat(count(ofMany, FOR_PIECES)).isGreaterThan(8 * count(ofFew, FOR_PIECES));
         assertThat(count(ofMany, TO_THE_STORE)).isLessThan(5 * count(ofFew, TO_THE_STORE));
         assertThat(count(ofMany, INTRODUCTIONS)).isLessThan(5 * count(ofFew, INTRODUCTIONS));
+    }
+
+    /** A process's warming up is most of what it adds to a build's CPU, so the workers that take part stand for that. */
+    @Test
+    void tenTimesTheWorkersCostABuildAtMostHalfAsMuchAgain() {
+        Predicate<Call> ofTheBuild = FOR_PIECES.or(
+                call -> call.subject().endsWith(".run") || call.subject().endsWith(".parquet"));
+        List<Call> ofFew =
+                callsToJoinAndBuild(8, 16).stream().filter(ofTheBuild).toList();
+        List<Call> ofMany =
+                callsToJoinAndBuild(80, 16).stream().filter(ofTheBuild).toList();
+
+        assertThat(ofMany.size()).isLessThanOrEqualTo(ofFew.size() * 3 / 2);
+        assertThat(ofMany.stream().map(Call::from).distinct().count()).isBetween(8L, 12L);
     }
 
     @Test
@@ -50,14 +64,14 @@ class ManyWorkersTest {
         return count(calls, TO_THE_STORE);
     }
 
-    /** Of the workers, on a table that grows with them. */
-    private static List<Call> callsToJoinAndBuild(int workers) {
+    /** Of the workers. */
+    private static List<Call> callsToJoinAndBuild(int workers, int files) {
         Cluster cluster = newCluster();
         List<Call> calls = new ArrayList<>();
         Story.tell(cluster, 2, story -> {
-            IntStream.range(0, workers)
-                    .forEach(file -> story.write(IntStream.range(0, ROWS_PER_WORKER)
-                            .mapToObj(row -> Story.row(row * workers + file))
+            IntStream.range(0, files)
+                    .forEach(file -> story.write(IntStream.range(0, ROWS_PER_FILE)
+                            .mapToObj(row -> Story.row(row * files + file))
                             .toArray(Object[][]::new)));
             collectWorkersCalls(story, calls);
             IntStream.range(0, workers).forEach(_ -> cluster.addWorker(Oddity.NONE, 1));

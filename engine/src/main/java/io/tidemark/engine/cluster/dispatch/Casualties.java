@@ -37,6 +37,7 @@ final class Casualties {
         ticket.deadWorkers.add(worker);
         ticket.restUntilNanos = nowNanos + restAfter(ticket.deadWorkers.size(), ticket.group.lane);
         if (isSuspect(ticket)) {
+            ticket.group.mostWorkers = TaskGroup.ALL_WORKERS;
             LOG.warn("In table {}: {}", ticket.table, describe(ticket));
         }
     }

@@ -33,6 +33,8 @@ final class Shares {
     private long reservedForBuildsUntilNanos;
 
     int slots;
+    /** Those of workers that are not of the {@link Crew}. */
+    int spareSlots;
 
     Shares(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -113,7 +115,8 @@ final class Shares {
         long tasks = queue(lane).running() + queue(lane).waiting();
         return switch (lane) {
             case BUILD ->
-                seat.busySlots() * slots >= (tasks + queue(Lane.UPKEEP).running()) * seat.slots;
+                seat.busySlots() * (slots - spareSlots)
+                        >= (tasks + queue(Lane.UPKEEP).running()) * seat.slots;
             case QUICK -> seat.running(lane) * slots >= tasks * seat.slots;
             case READ, UPKEEP -> false;
         };

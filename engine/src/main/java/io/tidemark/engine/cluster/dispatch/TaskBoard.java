@@ -50,6 +50,7 @@ public final class TaskBoard implements StoreQueues.Workers {
     private final WritesInFlight writes;
     private final OpenSeats open = new OpenSeats();
     private final Casualties casualties = new Casualties();
+    private final Crew crew = new Crew();
     private final Map<String, Long> stoppedNanos = new TreeMap<>();
 
     private @Nullable OwnDeaths ownDeaths;
@@ -95,6 +96,9 @@ public final class TaskBoard implements StoreQueues.Workers {
             String tableId, String owner, Supplier<? extends Task<?>> task, TaskGroup group, @Nullable String worker) {
         Ticket ticket = new Ticket(tableId, owner, group, task, worker != null);
         group.submitted++;
+        if (group.lane == Lane.BUILD && crew.add(ticket)) {
+            chooseCrew();
+        }
         if (worker == null) {
             shares.queue(group.lane).add(ticket, group.brief);
             open.offerWhile(() -> queued(group.lane) > 0, group.lane, seat -> fill(seat, Spread.EVEN));
@@ -237,6 +241,17 @@ public final class TaskBoard implements StoreQueues.Workers {
                 : lease.ticket().task();
     }
 
+    /** Fills the task's slot again while its report is being checked. */
+    public synchronized void noteEnded(Message.Report report) {
+        if (seats.get(report.worker()) instanceof WorkerState seat
+                && seat.leases.get(report.task()) instanceof WorkerState.Lease lease
+                && lease.ticket().group.lane == Lane.BUILD
+                && seat.ended.add(report.task())) {
+            open.add(seat);
+            fill(seat, Spread.EVEN);
+        }
+    }
+
     /** The worker gets no more tasks. Returns whether anybody still waits for one that it has. */
     public synchronized boolean noteStopping(String worker) {
         if (!(seats.get(worker) instanceof WorkerState seat)) {
@@ -273,6 +288,7 @@ public final class TaskBoard implements StoreQueues.Workers {
                 }
             } else if (!ticket.result.isDone() && !ticket.bound) {
                 ticket.attempts.failed(seat, failure, now);
+                ticket.group.mostWorkers = TaskGroup.ALL_WORKERS;
                 Optional<Failure> verdict = ticket.attempts.verdict(seats.values(), ticket.group, now);
                 if (verdict.isEmpty()) {
                     seat.restUntilNanos = now + (failure.mayPass() ? REST_AFTER_FAILURE_NANOS : 0);
@@ -333,6 +349,7 @@ public final class TaskBoard implements StoreQueues.Workers {
         byName = null;
         peersMayDiffer = true;
         shares.review();
+        chooseCrew();
         dispatch(Spread.EVEN);
         dispatch(Spread.ANY);
     }
@@ -383,6 +400,11 @@ public final class TaskBoard implements StoreQueues.Workers {
         return shares.slots;
     }
 
+    /** About those of so many workers. */
+    public synchronized int slotsOf(int workers) {
+        return workers >= seats.size() ? shares.slots : (int) Math.ceilDiv((long) shares.slots * workers, seats.size());
+    }
+
     /** For the next seconds, upkeep gets most of the slots that this table's builds would have. */
     public synchronized void noteBehind(String tableId) {
         shares.noteBehind(tableId);
@@ -419,8 +441,16 @@ public final class TaskBoard implements StoreQueues.Workers {
                 POLL_WAIT.toNanos()));
     }
 
+    private void chooseCrew() {
+        List<WorkerState> spare =
+                seats.values().stream().filter(seat -> seat.isSpare).toList();
+        shares.spareSlots = crew.choose(seats.values(), scheduler.nanoTime());
+        spare.stream().filter(seat -> !seat.isSpare).forEach(open::add);
+    }
+
     private Ticket release(WorkerState seat, long leaseId) {
         Ticket ticket = Objects.requireNonNull(seat.leases.remove(leaseId)).ticket();
+        seat.ended.remove(leaseId);
         shares.queue(ticket.group.lane).count(ticket, -1);
         open.add(seat);
         return ticket;
@@ -456,6 +486,7 @@ public final class TaskBoard implements StoreQueues.Workers {
         for (Ticket ticket = next(seat, spread); ticket != null; ticket = next(seat, spread)) {
             ticket.task();
             ticket.startedNanos = now;
+            seat.hasBuilt |= ticket.group.mostWorkers != TaskGroup.ALL_WORKERS;
             shares.queue(ticket.group.lane).count(ticket, 1);
             seat.leases.put(nextLeaseId, new WorkerState.Lease(ticket, now));
             given.put(nextLeaseId++, ticket);

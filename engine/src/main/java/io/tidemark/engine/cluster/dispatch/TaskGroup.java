@@ -17,12 +17,17 @@ public final class TaskGroup {
     private static final long AWAITED_SLOW_NANOS = Duration.ofSeconds(3).toNanos();
     private static final long UNKNOWN_SLOW_NANOS = Duration.ofSeconds(60).toNanos();
 
+    static final int ALL_WORKERS = Integer.MAX_VALUE;
+
     final Lane lane;
     final boolean brief;
     /** Zero for a group whose tasks are served in the order of their submission. */
     final int weight;
 
     int running;
+    /** Those that the {@link Crew} has for it. */
+    int mostWorkers = ALL_WORKERS;
+
     final Set<String> doneBy = new HashSet<>();
     long submitted;
     boolean sealed;
@@ -55,6 +60,12 @@ public final class TaskGroup {
         TaskGroup group = new TaskGroup(Lane.QUICK);
         group.slowAtFirstNanos = AWAITED_SLOW_NANOS;
         return group;
+    }
+
+    /** For a build's group that has no tasks yet. Once one of them is in trouble, every worker may try them. */
+    public TaskGroup onAtMost(int workers) {
+        mostWorkers = workers;
+        return this;
     }
 
     void finished(long nanos) {

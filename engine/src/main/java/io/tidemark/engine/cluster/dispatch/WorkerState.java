@@ -4,9 +4,11 @@ import io.tidemark.engine.task.Lane;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,8 @@ final class WorkerState {
     record Lease(Ticket ticket, long startNanos) {}
 
     final Map<Long, Lease> leases = new LinkedHashMap<>();
+    /** The leases whose reports are being checked. */
+    final Set<Long> ended = new HashSet<>();
     /** The tasks that only this worker may run, until they are leased. */
     final Deque<Ticket> reserved = new ArrayDeque<>();
 
@@ -40,6 +44,10 @@ final class WorkerState {
     long answeredNanos;
     boolean wasStopped;
     boolean hasLeft;
+    boolean hasBuilt;
+    /** It is not of the {@link Crew}. */
+    boolean isSpare;
+
     List<String> toldOfPeers = List.of();
     long restUntilNanos;
     /** Writes read it without the board. */
@@ -65,7 +73,15 @@ final class WorkerState {
         return !wasStopped && !standing.isAside(nowNanos);
     }
 
+    /** Of its slots, those that neither upkeep nor another server has. */
+    double shareForBuilds() {
+        return Math.max(0.0, slots - running(Lane.UPKEEP)) / Math.max(1, mostSlots);
+    }
+
     boolean hasRoom(Lane lane) {
+        if (isSpare && lane == Lane.BUILD) {
+            return false;
+        }
         return lane.takesSlot() ? busySlots() < slots : running(lane) < Math.max(LEAST_QUICK_TASKS, slots);
     }
 
@@ -75,10 +91,12 @@ final class WorkerState {
                 .count();
     }
 
+    /** A task that has ended has left its slot. That counts once for each slot, in case the checks of reports hang. */
     long busySlots() {
         return leases.values().stream()
-                .filter(lease -> lease.ticket().group.lane.takesSlot())
-                .count();
+                        .filter(lease -> lease.ticket().group.lane.takesSlot())
+                        .count()
+                - Math.min(ended.size(), slots);
     }
 
     boolean needsTelling(Duration standstill, long nowNanos) {

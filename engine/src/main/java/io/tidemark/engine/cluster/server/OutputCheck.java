@@ -30,6 +30,7 @@ final class OutputCheck {
         if (report.result().failure() != null || !(board.taskOf(report) instanceof WritingTask<?> task)) {
             return report;
         }
+        board.noteEnded(report);
         String flaw = WholeObjects.firstFlaw(node.store(), node.scheduler(), outputs(task, report.result()))
                 .orElse(null);
         // Cleanup may take the outputs of a task that nobody waits for any more.

@@ -2,7 +2,9 @@ package io.tidemark.engine.cluster.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.cleanup.ListUnnamed;
+import io.tidemark.engine.cluster.rpc.Failure;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.isolation.WritesInFlight;
@@ -80,6 +82,71 @@ class TaskBoardTest {
         whilePolling(
                 List.of("http://a:1", "http://a:2", "http://b:1", "http://b:2"), given, () -> submit(Lane.BUILD, 2));
         assertThat(given).containsExactlyInAnyOrder("http://a:1", "http://b:1");
+    }
+
+    @Test
+    void aBuildGetsTheWorkersThatItIsWorthAndTheNextOneTheSame() {
+        List<String> workers = List.of("a", "b", "c", "d");
+        workers.forEach(this::poll);
+        for (int build = 0; build < 2; build++) {
+            submitOnAtMost(2, 30);
+            assertThat(workers.reversed().stream().filter(this::drainsTasks)).containsExactly("b");
+            assertThat(board.queued(Lane.BUILD)).isZero();
+            pass(Duration.ofMillis(250));
+        }
+    }
+
+    @Test
+    void aSpareWorkerTakesThePlaceOfOneThatFallsSilent() {
+        List.of("silent", "spare").forEach(this::poll);
+        submitOnAtMost(1, 30);
+        assertThat(poll("spare")).isEmpty();
+        assertThat(poll("silent")).isNotEmpty();
+
+        pass(Duration.ofSeconds(2));
+        poll("spare");
+        pass(Duration.ZERO);
+
+        assertThat(poll("spare")).isNotEmpty();
+    }
+
+    @Test
+    void aTaskThatFailsOnTheCrewGoesToASpareWorker() {
+        List.of("odd", "spare").forEach(this::poll);
+        submitOnAtMost(1, 1);
+        long task = poll("odd").getFirst().id();
+        board.report(new Message.Report("odd", task, Result.of(new Failure(ErrorCode.INVALID, "No", null))));
+        pass(Duration.ZERO);
+
+        assertThat(poll("spare")).hasSize(1);
+    }
+
+    @Test
+    void aSlotIsFilledAgainWhileItsReportIsCheckedButOnlyOnce() {
+        submit(Lane.BUILD, 5);
+        Set<Long> running = new HashSet<>();
+        for (int poll = 0; poll < 4; poll++) {
+            board.poll(new Message.Poll("worker", sequence++, 1, running, null))
+                    .tasks()
+                    .forEach(task -> running.add(task.id()));
+            running.forEach(id -> board.noteEnded(new Message.Report("worker", id, Result.of(() -> true))));
+        }
+        assertThat(running).hasSize(2);
+    }
+
+    private void submitOnAtMost(int workers, int tasks) {
+        TaskGroup group = new TaskGroup(Lane.BUILD).onAtMost(workers);
+        IntStream.range(0, tasks).forEach(_ -> board.submit(TASK, group));
+    }
+
+    /** Returns whether it got any. */
+    private boolean drainsTasks(String worker) {
+        List<Message.Assignment> tasks = poll(worker);
+        finish(worker, tasks);
+        if (!tasks.isEmpty()) {
+            drainsTasks(worker);
+        }
+        return !tasks.isEmpty();
     }
 
     private void whilePolling(List<String> urls, List<String> givenTasks, Runnable action) {
