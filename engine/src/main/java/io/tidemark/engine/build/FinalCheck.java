@@ -15,7 +15,6 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +42,6 @@ final class FinalCheck {
 
     /** Returns with the index ready, or to be called again. */
     void attempt() {
-        payDuringSequel();
         for (int payments = 1; !passes(IndexReadied.whole(index.id())); payments++) {
             try (Job job = Job.pinned(term, Pin.Kind.INDEX, Duration.ZERO)) {
                 if (!isClosing(job.snapshot())) {
@@ -67,26 +65,6 @@ final class FinalCheck {
                             "Files come into table {} faster than workers cover them for index {}. Add workers.",
                             term.state().name(),
                             term.state().index(index.id()).name());
-                }
-            }
-        }
-    }
-
-    /** Each round of a follower that is catching up reads all the debt, so that must not pile up. */
-    private void payDuringSequel() {
-        CompletableFuture<?> sequel = term.backfills().startSequel(term);
-        while (true) {
-            term.awaitCondition(() -> sequel.isDone()
-                    || (term.state().indexes().get(index.id()) instanceof Index now
-                            && now.building()
-                            && now.backfill().finished()
-                            && !now.coverage().debt().isEmpty()));
-            if (sequel.isDone()) {
-                return;
-            }
-            try (Job payment = Job.pinned(term, Pin.Kind.INDEX, Duration.ZERO)) {
-                if (isClosing(payment.snapshot())) {
-                    payer.payAll(payment);
                 }
             }
         }

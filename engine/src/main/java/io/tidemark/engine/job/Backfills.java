@@ -6,35 +6,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** The open jobs of a term's backfills, so that erasure can stop a build between two attempts. */
 public final class Backfills {
     private final Set<Job> open = new LinkedHashSet<>();
     private final Set<Long> halted = new HashSet<>();
     private final Map<Long, Double> rowsAhead = new HashMap<>();
-
-    private volatile @Nullable Runnable sequel;
-    private CompletableFuture<?> lastSequel = CompletableFuture.completedFuture(true);
-
-    /** For work that has waited for an index's entries, and that the index must wait for before it is ready. */
-    public void followWith(Runnable work) {
-        sequel = work;
-    }
-
-    /** One at a time, since builds that end together find the work done by the first. */
-    public synchronized CompletableFuture<?> startSequel(Term term) {
-        if (!(sequel instanceof Runnable work)) {
-            return CompletableFuture.completedFuture(true);
-        }
-        CompletableFuture<?> done = lastSequel
-                .handle((_, _) -> true)
-                .thenCompose(_ -> term.scheduler().start(work));
-        lastSequel = done;
-        var unused = done.whenComplete((_, _) -> term.changes().raise());
-        return done;
-    }
 
     /** Runs a step while no job of the build can record anything. The build then goes on from its durable progress. */
     public void whileHalted(Term term, long indexId, Runnable step) {
