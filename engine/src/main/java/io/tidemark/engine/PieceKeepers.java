@@ -48,6 +48,11 @@ public final class PieceKeepers {
         return keeper.equals(url) || ((known == null || known.contains(keeper)) && mayAsk(keeper));
     }
 
+    /** For a keeper that has not answered yet. If none ever has, a firewall is likely. */
+    public boolean isOnlySlow(String keeper) {
+        return present != null && isThere(keeper) && !answering.isEmpty();
+    }
+
     /** All workers choose the same one for a keeper, so that its pieces leave the store once. */
     public Optional<String> standInFor(String keeper) {
         return Objects.requireNonNullElse(present, Set.<String>of()).stream()

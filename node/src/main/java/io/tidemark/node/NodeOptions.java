@@ -228,7 +228,7 @@ public final class NodeOptions {
 
     /** Every 8 MiB of them is an open file. */
     long keptPieceBytes() {
-        return Math.min(16L << 30, scratch().freeBytes() * 2 / 5);
+        return Math.min(16L << 30, scratch().freeBytes() / 2);
     }
 
     long diskCacheBytes() {

@@ -2,6 +2,7 @@ package io.tidemark.engine.build;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.Groups;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +41,16 @@ public final class PieceExchange {
     private static final Duration LEAST_PATIENCE = Duration.ofSeconds(2);
 
     private static final long PATIENCE_NANOS_PER_BYTE = 100;
-    private static final int PARALLEL_REQUESTS = 16;
+
+    /**
+     * For each slice that the store would be asked for instead. All merges begin at once, and if slow keepers passed for lost
+     * ones then, millions of small reads would swamp the store.
+     */
+    private static final Duration PATIENCE_PER_SLICE = Duration.ofSeconds(1);
+
+    private static final Duration MOST_PATIENCE = Duration.ofSeconds(20);
+    private static final Duration BETWEEN_DOUBTS = Duration.ofMillis(250);
+    private static final int PARALLEL_REQUESTS = 8;
     private static final double BYTES_PER_REQUEST = 2 << 20;
 
     /** In the cache, marks a piece whose slices a worker did not give. It may give the small ones, and not the large. */
@@ -156,6 +167,22 @@ public final class PieceExchange {
             return new Forgotten(new OwnObject(slice.location()), worker, own.isWorthBorrowing(slice));
         }
 
+        /** Beyond the least patience it waits only for a keeper that a server still hears from, and while others answer. */
+        private byte[] ask(String keeper, List<Read> reads) {
+            long bytes = reads.stream().mapToLong(read -> read.slice().length()).sum();
+            Duration least = LEAST_PATIENCE.plusNanos(PATIENCE_NANOS_PER_BYTE * bytes);
+            Duration most = least.plus(
+                    Collections.min(List.of(MOST_PATIENCE, PATIENCE_PER_SLICE.multipliedBy(reads.size() - 1L))));
+            CompletableFuture<byte[]> reply =
+                    node.scheduler().fork(() -> node.transport().askWorker(keeper, PieceReply.request(reads), most));
+            for (Duration wait = least; !node.scheduler().awaitDone(reply, wait); wait = BETWEEN_DOUBTS) {
+                if (!node.pieces().isOnlySlow(keeper)) {
+                    throw ErrorCode.UNAVAILABLE.error("Worker " + keeper + " does not answer");
+                }
+            }
+            return node.scheduler().await(reply);
+        }
+
         /** Returns whether it answered. */
         private boolean fetch(String keeper, List<Read> reads) {
             if (keeper.equals(self)) {
@@ -165,14 +192,9 @@ public final class PieceExchange {
             if (!node.pieces().isThere(keeper)) {
                 return false;
             }
-            long bytes = reads.stream().mapToLong(read -> read.slice().length()).sum();
             byte[] reply;
             try {
-                reply = node.transport()
-                        .askWorker(
-                                keeper,
-                                PieceReply.request(reads),
-                                LEAST_PATIENCE.plusNanos(PATIENCE_NANOS_PER_BYTE * bytes));
+                reply = ask(keeper, reads);
             } catch (TidemarkException silent) {
                 node.pieces().shun(keeper);
                 return false;

@@ -32,8 +32,8 @@ final class SegmentBackfill {
      */
     private record Gap(long fromId, long toId, @Nullable Run begun, boolean manyFiles, long rows, long rowsLeft) {}
 
-    /** Neighbouring files share a folder, and S3 limits the requests for each. */
-    private static final int MOST_FRONTS = 16;
+    /** Neighbouring files share a folder, and S3 limits the requests for each. So the running tasks are spread over all files. */
+    private static final int SLOTS_PER_FRONT = 2;
 
     /** Only tasks that have not begun can be shared, so a lone build's first ones are small, in case another is about to be asked for. */
     private static final int FIRST_PIECES_PER_PIECE = 4;
@@ -181,7 +181,7 @@ final class SegmentBackfill {
             int slots = term.board().slotsOf(Enlisting.workersFor(term));
             long pieceRows = sizes.pieceRows(segmentRows, allRows);
             boolean requestsBind = !term.node().store().distance().near() && pacer.rowsPerSecond() == 0;
-            this.fronts = requestsBind ? Math.clamp(slots / 2, 1, MOST_FRONTS) : 1;
+            this.fronts = requestsBind ? Math.max(1, slots / SLOTS_PER_FRONT) : 1;
             boolean mayGetCompany =
                     requestsBind && segment.fromId() == 0 && segment.pieces().isEmpty() && !passes.hasCompany();
             this.firstPieceRows = Math.ceilDiv(pieceRows, FIRST_PIECES_PER_PIECE);

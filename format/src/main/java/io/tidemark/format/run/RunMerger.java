@@ -28,7 +28,7 @@ public final class RunMerger {
     private static final int MIN_WINDOW_BLOCKS = 8;
     private static final int INPUTS_PER_WINDOW_BLOCK = 8;
     /** A merge of clippings has so many inputs that it pays to hold all of each. */
-    private static final int MORE_READ_BYTES_FOR_CLIPPINGS = 4;
+    private static final int MORE_READ_BYTES_FOR_CLIPPINGS = 6;
 
     private record Input(
             ShardReader shard,
