@@ -49,3 +49,8 @@ Its last tenth took 15 s with workers 77% idle. The last machines with footers h
 A small MinIO does not survive that, so a share's gateway now lets only 128 requests through at once. The follower kept up throughout, with a lag under 3 s at the two moments that we looked.
 
 The lease took 286 core-hours. About 100 of them went to waiting for two stores whose hosts wrote the table three times slower than the rest. The next lease starts spare stores, and keeps the quickest.
+
+## The second lease: its question
+
+**With pieces that stay on their workers and reads spread over the days, does the followed job end within 200 s, and do both indexes verify?** The merge's reads grow with the pieces times the ranges, so no smaller run shows them. The machines are the same, with 20 spare stores for the first minutes.
+A share may now be two seconds ahead of its part of a limit. Before, it refused whatever passed 58 reads in one second, which chance alone does at 60% of S3's limit.

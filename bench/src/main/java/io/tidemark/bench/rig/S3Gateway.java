@@ -49,6 +49,7 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
 final class S3Gateway implements AutoCloseable {
     private static final int MOST_REQUESTS = 4096;
     private static final int MOST_FOR_A_SMALL_MINIO = 128;
+    private static final Duration BURST_OF_A_SHARE = Duration.ofSeconds(2);
     private static final int BUFFER_BYTES = 128 << 10;
     private static final double MEDIAN_NANOS = 30e6;
     /** It puts the p99 at 150 ms. */
@@ -65,7 +66,7 @@ final class S3Gateway implements AutoCloseable {
 
     /**
      * @param asAws tells nodes to take the path that they take on AWS
-     * @param smallMachine makes requests queue before MinIO, which takes megabytes for each that it holds
+     * @param smallMachine is one share of many. It makes requests queue before MinIO, which takes megabytes for each that it holds
      */
     record Manner(boolean asAws, int putAndListMillis, boolean smallMachine) {}
 
@@ -186,6 +187,16 @@ final class S3Gateway implements AutoCloseable {
 
     private boolean admits(Prefix prefix) {
         long perSecond = (long) Math.ceil(prefix.readsPerSecond() * (prefix.reading() ? 1 : WRITES_FOR_EACH_READ));
+        if (manner.smallMachine()) {
+            // Its part of a limit is so small that chance alone would pass it in many a second.
+            return !limits.computeIfAbsent(
+                            prefix,
+                            _ -> RateLimiter.smoothBuilder(
+                                            Duration.ofSeconds(1).dividedBy(Math.min(perSecond, 1_000_000)))
+                                    .build())
+                    .tryReservePermit(BURST_OF_A_SHARE)
+                    .isNegative();
+        }
         return limits.computeIfAbsent(
                         prefix,
                         _ -> RateLimiter.burstyBuilder(perSecond, Duration.ofSeconds(1))
