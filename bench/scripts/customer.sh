@@ -34,7 +34,7 @@ case $part in
       [[ ${shares[share]} != "$host" ]] || flags+=(--share "$share")
     done
     # MinIO allocates about 1 MiB a request, and by default spends much of its time collecting that.
-    GOGC=1000 GOMEMLIMIT=1500MiB TIDEMARK_JAVA_OPTS="-XX:+UseParallelGC -Xmx1500m ${TIDEMARK_JAVA_OPTS:-}" \
+    GOGC=1000 GOMEMLIMIT=3GiB TIDEMARK_JAVA_OPTS="-XX:+UseParallelGC -Xmx2g ${TIDEMARK_JAVA_OPTS:-}" \
       exec "$here/../../bin/tidemark" bench share "${flags[@]}" "$@"
     ;;
   server | worker)
