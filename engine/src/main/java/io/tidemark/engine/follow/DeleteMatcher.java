@@ -103,7 +103,9 @@ final class DeleteMatcher {
                 .boxed()
                 .toList();
         long mostRows = affected.stream()
-                .mapToLong(i -> targets.get(i).file().rows())
+                .mapToLong(i -> targets.get(i).suspects() instanceof int[] few
+                        ? few.length
+                        : targets.get(i).file().rows())
                 .max()
                 .orElse(0);
         node.scheduler().map(affected, SourceTask.parallelReads(node, mostRows), i -> {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param firstStep the step that adds it, or -1 if it was there before
  * @param endStep the step that removes it, or the number of steps
- * @param suspects the only positions that equality deletes can match; null if any may. Only release 0.5.0 sends them.
+ * @param suspects the only positions that equality deletes can match; null if any may.  Only {@link Level5} has any.
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Target(DataFile file, Provenance provenance, int firstStep, int endStep, int @Nullable [] suspects) {

@@ -28,7 +28,8 @@ record KeyPart(List<Column> key, List<Integer> places) {
             Type.Primitive.LONG,
             Type.Primitive.UUID,
             Type.Primitive.BINARY,
-            Type.Primitive.DATE);
+            Type.Primitive.DATE,
+            Type.Primitive.BOOLEAN);
 
     /** Empty if the index has any other column. */
     static Optional<KeyPart> of(List<Column> key, IndexTerms index) {

@@ -26,6 +26,7 @@ import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
+import io.tidemark.simulation.world.World;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.change.FollowingBegun;
 import io.tidemark.timeline.change.IndexPlanned;
@@ -242,6 +243,27 @@ class FollowedUpsertsTest {
                     .as("one object, and its twin")
                     .hasSize(2);
         });
+    }
+
+    @Test
+    void duringAnUpgradeTheIndexStillSparesTheReadOfOtherFiles() {
+        Cluster cluster = newCluster();
+        cluster.releaseLevelOn(_ -> false);
+        tell(
+                cluster,
+                _ -> {},
+                new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID),
+                (story, writer) -> {
+                    story.build(Layout.HASH, "id");
+                    List<Call> reads = readsOfPresentFiles(story);
+
+                    upsert(story, writer);
+
+                    assertThat(story.state().header().level()).isEqualTo(5);
+                    assertThat(story.state().file(0).deadRows()).isEqualTo(1);
+                    assertThat(reads.stream().map(Call::subject).distinct())
+                            .containsExactly(story.state().file(0).source().location());
+                });
     }
 
     @Test
@@ -481,7 +503,7 @@ class FollowedUpsertsTest {
     }
 
     private void tellOfMissingDeletes(BiConsumer<Story, SourceWriter> script) {
-        tell(this::upsertOneRow, new TakeInWithoutDeletes(), script);
+        tell(newCluster(), this::upsertOneRow, new TakeInWithoutDeletes(), script);
     }
 
     /** As release 0.5.0 does, when it expects an index. */
@@ -509,11 +531,24 @@ class FollowedUpsertsTest {
     }
 
     private void tell(Consumer<SourceWriter> beforeFollowing, BiConsumer<Story, SourceWriter> script) {
-        tell(beforeFollowing, new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID), script);
+        tell(
+                newCluster(),
+                beforeFollowing,
+                new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID),
+                script);
     }
 
-    private void tell(Consumer<SourceWriter> beforeFollowing, Command begin, BiConsumer<Story, SourceWriter> script) {
-        Story.tell(1, Story.schema(List.of(), "id string", "leg long"), Retention.DEFAULT, SMALL_TASKS, story -> {
+    private static Cluster newCluster() {
+        return new Cluster(
+                new World(1, null), Story.schema(List.of(), "id string", "leg long"), Retention.DEFAULT, SMALL_TASKS);
+    }
+
+    private void tell(
+            Cluster cluster,
+            Consumer<SourceWriter> beforeFollowing,
+            Command begin,
+            BiConsumer<Story, SourceWriter> script) {
+        Story.tell(cluster, 2, story -> {
             SourceWriter writer = new SourceWriter(
                     story.cluster.source(),
                     story.cluster.world(),
