@@ -12,5 +12,5 @@ Deciding once for all batches would not have been enough, since a batch whose de
 
 **Cost.** One read of the key columns of such a file, and one comparison at the upgrade.
 
-**Tests.** `aFileKeepsItsLoggedFirstDeletesWhenALaterBatchGivesItAVector` and `aTableWhoseDeletesAnEarlierReleaseLoggedIsComparedAgain` in `FollowedUpsertsTest`. Both failed before the change.
+**Tests.** `aFirstSnapshotWithVeryManyDeletesKeepsThemAll` and `aTableWhoseDeletesAnEarlierReleaseLoggedIsComparedAgain` in `FollowedUpsertsTest`. Both failed before the change.
 We also made a wrong table with release 461ac376 and upgraded its node. It answered rightly 304 s later, when the level rose.

@@ -22,4 +22,4 @@ Most of that went to halving its rounds until it found each vacuumed file. In th
 
 **Cost.** More requests to a catalog that is silent, and at most two more copies of a small task that takes over 3 s.
 
-**Tests.** `SilentCatalogTest` and `OutrunFollowerTest.aWorkerWhoseRequestWasLostInAnOutageHoldsUpNoRead`.
+**Tests.** `SilentCatalogTest` and `OutrunFollowerTest.aRequestThatWasLostInAnOutageHoldsUpNoRead`.

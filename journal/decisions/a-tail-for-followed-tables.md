@@ -1,74 +1,80 @@
 # A tail for followed tables
 
-This is a design, and nothing of it is built. Its figures are arithmetic, apart from those of 0.5.0.
+This is the durable side: what is recorded of a source's commit, and how its deletes are settled. Reads that run ahead of the record have an entry of their own. The first design, which was not built as it stood, is in 8071e242.
 
 ## The problem
 
-On the customer's table under upserts, a fresh lookup takes 4 s, against 0.3 s on an imported table, and fails when no worker runs. A trace shows why. The read asks the sequencer to catch up, and waits for three or four rounds of `Mirror.advance` at 1.6 s each.
-A round reads manifests and footers, finds the deleted rows, stores vectors and writes a record. The read needs only the first of those. No tuning helps: the best patch that was tried left 2.9 s.
+On the customer's table under upserts, a fresh lookup took 4 s against 0.3 s on an imported table, and failed with no worker. A trace showed rounds of 1.6 s, of which a read waited for three or four. A round read manifests and footers, probed the key's index, stored vectors and wrote a record, all through workers.
+It could not begin until that index was built, so a build ended with a backlog: the job took 24.7 s against 13.5. At 240,000 files, two minutes after `follow` no index had been planned, since the first round was reading all the table's keys.
+
+The roofline of a record is six requests in turn: catalog, manifest list, manifests, footers beside delete files, our own objects, and the slot. None of them needs an index. Finding the dead rows costs a probe for each key, whenever it is done.
 
 ## The design
 
-A server that is asked for a snapshot which the log lacks reads the difference itself, and answers from the recorded state plus that **overlay**. Recording and settling follow behind, and no read waits for them.
-
-| Stage | Who | Reads | Makes |
-| --- | --- | --- | --- |
-| Overlay | Each server that has read the table lately | New manifests, footers, delete files, and the indexed columns of new files | Memory only |
-| Record | The sequencer, from its own overlay, about once a second | Nothing more | One record of the new files as debt, and of each snapshot's deleted keys as a tail commit |
-| Settle and index | Workers, in rounds of 10 to 30 s, side by side | As for own tables | The delete log, vectors and runs |
-
-So a recorded snapshot looks like an own table's commit, and one pipeline settles both. Recording needs no worker, so the keys are safe in our store before the source can expire their files.
-
-**A row is live** at a snapshot if its file is in it, the recorded deletes do not have it, no later position delete or vector names it, and no later equality delete has its values. Such a delete counts only if its sequence number is above the file's, and its partition is the file's or global.
-`Liveness` has the first three. Its tail compares by place in the log, and must instead compare sequence numbers: a source's compaction writes new files with old numbers, which earlier deletes still reach. Such a file starts unsettled back to its number, as `DeleteLog.behind` allows today for a lost one.
-The tail has one set of key columns. It needs one for each set that the source deletes by. Settling probes a hash index where one fits, and otherwise scans, as it does for an own table with none.
-
-**New files** get a small sorted run in memory for each index, made by the routine that writers and the backfill use. It is kept by the file's identity, so it also serves while the file is recorded debt, and goes when a stored run covers it. A lookup thus scans no debt twice.
-
-**A lookup** starts its index search at once, beside its question to the catalog and its check of the log. If the catalog has nothing new, that is one round trip. Otherwise it waits for the manifest list, the manifests, the footers and the columns, which is the budget's four.
-A server that polls every 100 ms has usually begun those already. The connectors' plans use the same view.
-
-**The follower** becomes `next(state, head, evidence)`, which gives a record or names the evidence that it lacks. The overlay is that same step applied to a state that is never stored, so reads and records cannot differ. A `SourceFormat` has `head`, `changes` and `files`.
-What is no plain step forward keeps the durable path, and a fresh read waits for it: a rollback, a change of columns or of binding, a gap, and a difference too large for memory.
-
-## Which instant such a reply has
-
-This is the hard part, and we had first overlooked it. A reply names its instant, and a client may read that instant again on any server, as page tokens do.
-
-| Option | Verdict |
-| --- | --- |
-| Name the recorded instant beneath the overlay | It gives other rows when it is read again. |
-| Name only the snapshot | It breaks programs that follow the manual. |
-| The sequencer records just the snapshot's id, while the read loads the overlay | It is simple, and adds no turn. But each fresh read waits for a write, and stops for a failover. Build it first, as the yardstick. |
-| **Compute the instant from the source's sequence number** | It needs no write. The state has an anchor, and a snapshot n numbers later has the instant `anchor + n * stride`. Other records take the instants between. |
-
-The last needs three rules, each with a mutation. A snapshot is recorded at exactly its instant. An instant whose snapshot was never recorded is `expired`, and never falls back on the one before.
-And before other records use up a stride, the sequencer records that the anchor is closed, looks at the catalog, records what it finds, and only then sets a new anchor. Iceberg's version 1 has no sequence numbers, and so would keep the third option.
-One thing is open. A start after an outage skips instants to the clock, which assumes that they never outrun it. A stride times 67 commits a second may.
-
-## Costs
-
-| | Standard ingest, 60,000 rows a second | Twice that |
+| Step | Who | What |
 | --- | --- | --- |
-| Requests of each reading server, at seven a commit | 47 a second | 94 |
-| Its CPU, at 140 ns a row for each of two indexes and 100 for a deleted key | 0.02 cores | 0.05 |
-| Its memory after 30 s, at about 30 bytes a row | 54 MB | 108 MB |
-| After five minutes with no worker | 540 MB | 1.1 GB |
+| `EvidenceReader` | Any server | Reads one commit: what changed, the footers, the deleted keys and positions. The node's cache keeps it. |
+| `PlainSteps.next` | Pure | Turns the state and that evidence into a record and its objects, as far as the steps are *plain*. |
+| `Recorder` | The sequencer | Stores the objects and their twins at once, and records. The pin is taken beside the reads. |
+| `WorkerDeletes` | Workers | The same kind of record for one step that is too large, or may bring a row back. |
+| `Settling` | Workers | As for an own table, with one pass for each set of key columns. |
 
-Beyond its account the keys spill to disk, as an own table's do, and runs in memory are dropped, so that their files are scanned. A commit of 70 million keys takes the durable path, by workers. Reads that allow a lag stay on the snapshot before it.
+**Equality deletes** become a commit of the tail, with one part for each delete file. A part's `DeleteScope` has its columns, sequence number and partition, and the range of file ids that existed then.
+**Position deletes** and deletion vectors already name their rows, so they go straight to the delete log. A shard stores the number of the step in place of an instant, and the record fills in the instants.
+So nothing is stamped before its record has a place, and the follower no longer guesses an instant up to a million ahead.
 
-**A covered lookup by postcode** does not know its rows' keys, so it must read them to test the tail: a page for each row. Four bytes of the key's hash in each covering entry would leave one false read in 2,400 rows, with 1.8 million keys in the tail. That is a new format, so measure without it first.
+A take-in records its first deletes in the same way. So a table can be read at once, each delete file is read by one task, and no build waits for anything. Settling begins no read of all keys while an index for them is being built, unless the tail has 40 million keys or half of what a server may hold.
 
-**A source's compaction** brings large files, whose indexed columns a fresh read must have. Nine million rows are about 200 MB and three core-seconds, which the server's cores and idle workers can share. Answering from the replaced files would cost nothing, but trusts the writer's word that no row changed, which we trust nowhere else.
+## Choices
 
-## The build
+Only the chosen options were built, so the others were judged by reasoning.
 
-Recording no longer waits for the key's index, so the backlog is only a tail, which settling works off once the backfill has a run to probe. The final check keeps its cut. `applyFirstDeletes`, `unappliedKey`, `lead`, `IndexedDeletes`, `DoubtedDeletes` and their helpers go.
-The census stays as it is, since it checks all this by other code.
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| A source's compaction writes files with old sequence numbers | The deletes that still apply are recorded again, for just those files. | Starting such a file further back in the tail, as the first design had it. The tail lasts seconds and a compaction minutes, so the keys would be gone. |
+| Where the keys lie | In our own key sets, which the tail, settling, cleanup and repair already know | Naming the source's delete files saves one request. But every server would decode Parquet, and the source may delete them first. |
+| Position deletes | The delete log | Whole vectors need the old vector and an instant, and race with folding. As keys in the tail, a plan would have to hash every position of a file. |
+| A comparison of a whole snapshot, while there is a tail | Its tasks apply the tail themselves, in slices of bounded size. So does the census. | Settling first. Settling asks the follower why a file is missing, so each could wait for the other. |
+| The sequence number of a probed file | Sent with a run's list of files, which workers keep: 12 bytes a file | A table of all files in every task is a pass over the table in each round. |
+| An index on part of the key, as Flink's keys have the partition columns too | The probe takes the hash of that part, and the doubt has the digest of the whole key. An index that gives over 8 hits a key is passed over for the term. | Reading all keys |
+| A sorted index on the key | It no longer helps. Rounds without a hash index are rare now, where they came with each commit. | Keeping a second kind of probe |
+| Level 5 | `Level5` writes whole vectors, and confirms the hits of a hash index at once. | With only a scan it was 150 lines shorter, and landed so at first. But a large table would have stopped following for the whole of a rolling upgrade. |
 
-## Order of work
+## What it gained
 
-1. The seam and the pure step, with today's records.
-2. Tail commits with sequence numbers and scopes, settled by `Settling`, with a migration for tables that lack their first deletes.
-3. Runs in memory for debt, which also helps own tables.
-4. The overlay, first with recorded ids and then with computed instants. Time both.
+These are single runs of `interop/bench pace --store-delay`, on four cores of a busy machine that also ran the source's writer. No answer was wrong and none was refused. Fresh lookups still waited for the record, so these are the gains of the durable side by itself.
+Release 0.5.0 was not run beside them. It had a lag of 1 to 7 s at half the first load, on the customer's wider table.
+
+| Load | Result |
+| --- | --- |
+| 120,000 upserted keys a second on 20 million rows, for 80 s | A lag of 0.9 s at p50 and under 1.8 s at p99, in each quarter. At most 1.9 million keys were unsettled. The nodes used 2 cores. A fresh lookup took 1.0 to 1.3 s at p50. |
+| One commit that deletes 20 million rows by key | Recorded after 7 s, and settled after 59 s. The slowest fresh lookup took 9.4 s, and the slowest that allowed a lag 2.2 s. |
+| A Delta table with 67 commits a second, for 40 s | Kept up with, at a lag of 2.6 to 3.5 s at p50 and 5 s at worst, on one core. |
+
+**Not shown.** Requests rose from 240 to 360 a second during the first run, and no run was long enough to show where that ends. Seventy million keys did not fit the disk. By extrapolation they are recorded in 25 s, and settled in 205 s on those four cores.
+Of the 52 s of settling, dealing the keys took 12, probing 17, merging the log 11, and the sequencer's reading it back and making spares 11. Only the last does not spread over more workers.
+
+## Wrong guesses
+
+The simulation found the first three.
+
+- A followed file's entries were erased up to the horizon unless the log had doubts, since all other deletes went straight into vectors. They no longer do. Verification then found entries of rows that it took to be erased.
+- A lookup took a row in doubt to have the sought key, to spare a hot key the read of its dead versions. That needs the row to have the key's hash, which a hit on part of the key does not show. A lookup of two keys lost a live row.
+- When the level rose during a round, its vectors had consecutive instants and its snapshots got computed ones.
+- Reading on the sequencer lost a property of tasks: one that hangs is given to another worker. So a step that has not been read in 4 s goes to a worker.
+- We expected to delete 1,000 lines. The old pipeline went, but release 0.5.0 may still send three of its tasks, and the package is as long as before until `Level5` goes.
+
+## What keeps each old property
+
+| Gone | Kept by |
+| --- | --- |
+| A table lacks its first deletes until an index is built | No new table does. One that is stored so begins again at its snapshot, with the same file ids: `anInstantThatAnEarlierReleaseLeftWithoutItsDeletesIsNeverRead`, and the mutations `follow-first-deletes` and `follow-new-beginning`. |
+| `noScanBeginsByItselfWhileTheIndexIsBuilt` | `snapshotsAreRecordedDuringABuildAndNoScanBegins` |
+| `withNoBuildTheFirstDeletesComeSoonAndAtOnceForARead` | `aTakeInLeavesTheKeysForTheBuildToRead` and `withNoIndexUpkeepSettlesByReadingTheKeys` |
+| `aFileKeepsItsLoggedFirstDeletesWhenALaterBatchGivesItAVector` | Only folding gives an old file a vector now. `aFirstSnapshotWithVeryManyDeletesKeepsThemAll` has the same table. |
+| Few hits are confirmed at once beside a covering index | They are at the next upkeep: `aCoveringIndexHasFewDoubtsConfirmedAtTheNextUpkeep`. |
+| A source counts as written while its follower waits | A follower never waits, so its snapshots tell. |
+| The mutation `follow-doubts` | `doubt`, since the probe is now the same code |
+| The mutation `follow-hot-keys` | `follow-hot-floor` and `follow-hot-debt`. A hot key's only memory is now its floor. |
+
+The new rules have the mutations `tail-*`, `follow-removed-positions` and `follow-vector-rows`.

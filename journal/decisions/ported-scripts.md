@@ -31,6 +31,7 @@ Someone who had changed none of them compared each with its original, by reading
 | `caveats/90` | A server must refuse to start beside the old one, which is then upgraded. | The old case can no longer be set up, and the last check is the same. |
 | `stores/91` | It waits for level 6 before it takes the data store away. | Narrower: it says nothing of an outage during the migration. |
 | `journey/82`, `92` | Their first step could fail with any error. | **Tightened:** only with the refusal that is meant. |
+| `following/90` | It also removes the delete log, where a position delete now lies. | Not yet compared by anyone else |
 
 The other changed scripts got only the line `# Fixed.`.
 

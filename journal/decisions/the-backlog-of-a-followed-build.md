@@ -1,5 +1,7 @@
 # The backlog of a followed build
 
+[The tail](a-tail-for-followed-tables.md) has since replaced all of this.
+
 A follower waits for the key's index, and the index is ready only when the follower has caught up. On the customer's table that took 20 s of the builds' 29.
 
 The tasks' log showed rounds that got no shorter as their commits got fewer. Nobody paid debt between the end of the backfill and the final check, so each round read the keys of all the files of the rounds before.

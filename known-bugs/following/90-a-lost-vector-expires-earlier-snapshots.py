@@ -19,7 +19,7 @@ def case(site):
     lake.write(positions=1, seed=1, rows=[{"id": 3}])
     latest = node.insist("GET", "/v1/tables/t/rows")["rows"]
     node.stop()
-    for copy in [] if CONTROL else list(site.store.rglob("*.vectors*")):
+    for copy in [] if CONTROL else [*site.store.rglob("*.vectors*"), *site.store.rglob("*.deaths*")]:
         copy.unlink()
     node.start()
     node.cli("repair", "t")
