@@ -2,6 +2,7 @@ package io.tidemark.store;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import java.util.List;
@@ -39,6 +40,14 @@ public final class Twins {
     public static void put(ObjectStore store, String location, byte[] bytes) {
         store.put(location, bytes);
         store.put(of(location), bytes);
+    }
+
+    /** Both at once. */
+    public static void put(ObjectStore store, Scheduler scheduler, String location, byte[] bytes) {
+        scheduler.map(List.of(location, of(location)), 2, copy -> {
+            store.put(copy, bytes);
+            return copy;
+        });
     }
 
     /**

@@ -1,7 +1,10 @@
 package io.tidemark.engine.command;
 
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.change.IndexesPlanned;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 
@@ -9,7 +12,19 @@ import java.util.List;
 public record CreateIndex(IndexPlanned plan) implements Alteration {
     /** All or none. A lone plan needs no feature level. */
     public static Alteration of(List<IndexPlanned> plans) {
-        return plans.size() == 1 ? new CreateIndex(plans.getFirst()) : new CreateIndexes(plans);
+        return plans.size() == 1 ? new CreateIndex(plans.getFirst()) : new CreateIndexes(plans, false);
+    }
+
+    /** For a table that the same request takes in. */
+    public static List<Command> ofNewTable(List<IndexPlanned> plans, TableHeader table) {
+        IndexesPlanned.check(plans, table);
+        if (plans.isEmpty()) {
+            return List.of();
+        }
+        return List.of(
+                table.level() < FeatureLevel.declaredOn(CreateIndexes.class)
+                        ? of(plans)
+                        : new CreateIndexes(plans, true));
     }
 
     @Override

@@ -5,12 +5,18 @@ import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 
-/** Plans several indexes, all or none, and starts their builds. The reply is the plan's instant. */
+/**
+ * Plans indexes, all or none, and starts their builds. The reply is the plan's instant.
+ *
+ * @param ofNewTable this request has just taken the table in, so its columns are the source's
+ */
 @Since(6)
-public record CreateIndexes(List<IndexPlanned> plans) implements Alteration {
+public record CreateIndexes(List<IndexPlanned> plans, boolean ofNewTable) implements Alteration {
     @Override
     public long run(Leadership leader) {
-        return leader.follower().withCurrentColumns(() -> leader.builds().plan(plans));
+        return ofNewTable
+                ? leader.builds().plan(plans)
+                : leader.follower().withCurrentColumns(() -> leader.builds().plan(plans));
     }
 
     @Override

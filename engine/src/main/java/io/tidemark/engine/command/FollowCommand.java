@@ -23,9 +23,7 @@ public interface FollowCommand extends Command {
     record BeginFollowing(SourceName source, String uuid) implements FollowCommand {
         @Override
         public long run(Leadership leader) {
-            leader.term().record(new FollowingBegun(source, uuid));
-            leader.follower().start();
-            leader.follower().takeIn(timeout().dividedBy(2));
+            leader.follower().takeIn(new FollowingBegun(source, uuid), timeout().dividedBy(2));
             return leader.term().state().instant();
         }
 

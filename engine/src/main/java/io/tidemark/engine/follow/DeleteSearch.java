@@ -115,6 +115,10 @@ record DeleteSearch(Term term, Workers workers, String layout, DeleteRule rule, 
     }
 
     long fewRows() {
+        return fewRows(term);
+    }
+
+    static long fewRows(Term term) {
         return 2 * term.settings().smallRunRows();
     }
 

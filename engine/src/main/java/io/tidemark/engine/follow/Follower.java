@@ -11,7 +11,9 @@ import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.timeline.change.FollowingBegun;
 import io.tidemark.timeline.change.FollowingTroubled;
+import io.tidemark.timeline.change.PathsSpelled;
 import io.tidemark.timeline.change.SchemaFollowed;
 import io.tidemark.timeline.change.SourceCompared;
 import io.tidemark.timeline.change.SourceNoted;
@@ -40,6 +42,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -86,6 +89,7 @@ public final class Follower {
     private final Rhythm rhythm;
     private final BooleanSupplier hasName;
     private final AtomicBoolean started = new AtomicBoolean();
+    private volatile @Nullable FollowingBegun beginning;
     private volatile @Nullable Mirror mirror;
     private @Nullable Stuck stuck;
 
@@ -249,8 +253,11 @@ public final class Follower {
     }
 
     /** Returns once the table has a snapshot's files, and so can be indexed. */
-    public void takeIn(Duration patience) {
-        awaitRun(patience);
+    public void takeIn(FollowingBegun begun, Duration patience) {
+        beginning = begun;
+        CompletableFuture<SourceHead> run = runs.next();
+        awaitDone(run, patience);
+        term.scheduler().await(run);
     }
 
     /**
@@ -295,6 +302,13 @@ public final class Follower {
     }
 
     private SourceHead awaitRun(CompletableFuture<SourceHead> run, Duration patience) {
+        awaitDone(run, patience);
+        // A deposed sequencer may agree with the source only because that has rolled back what its successor followed.
+        term.confirmedState();
+        return term.scheduler().await(run);
+    }
+
+    private void awaitDone(CompletableFuture<SourceHead> run, Duration patience) {
         Scheduler scheduler = term.scheduler();
         long startNanos = scheduler.nanoTime();
         long workedNanos = startNanos;
@@ -309,9 +323,6 @@ public final class Follower {
                                         + " s behind, and is still waiting for the catalog or reading what changed"));
             }
         }
-        // A deposed sequencer may agree with the source only because that has rolled back what its successor followed.
-        term.confirmedState();
-        return scheduler.await(run);
     }
 
     /**
@@ -395,10 +406,24 @@ public final class Follower {
         }
     }
 
+    /** Writes all that comes before a table's first snapshot in one slot, and looks at the source meanwhile. */
+    private Supplier<SourceHead> begin() {
+        FollowingBegun begun = Objects.requireNonNull(beginning);
+        CompletableFuture<SourceHead> look =
+                term.scheduler().fork(() -> term.node().sources().look(begun.source()));
+        term.recordTogether(List.of(
+                begun,
+                new PathsSpelled(Map.of(), null),
+                new SourceCompared(term.state().instant())));
+        start();
+        return () -> term.scheduler().await(look).seenBy(term.state());
+    }
+
     private SourceHead followAndReport() {
         long startNanos = term.scheduler().nanoTime();
+        Supplier<SourceHead> firstLook = term.state().following() == null ? begin() : this::look;
         try {
-            SourceHead head = reachCurrent();
+            SourceHead head = reachCurrent(firstLook.get());
             report(null);
             caughtUpNanos = startNanos;
             checks.startIfDue(head);
@@ -434,8 +459,8 @@ public final class Follower {
     }
 
     /** The source's cleanup may take the files of what was its current snapshot, or an old part of its log, so a failure counts only if it stays. */
-    private SourceHead reachCurrent() {
-        SourceHead head = look();
+    private SourceHead reachCurrent(SourceHead found) {
+        SourceHead head = found;
         if (!retryAtOnce.getAndSet(false) && stuck instanceof Stuck last) {
             Duration pause = last.cost.plus(last.snapshotId == head.current().id() ? PAUSE_WHILE_STUCK : Duration.ZERO);
             if (term.scheduler().since(last.sinceNanos).compareTo(pause) < 0) {
@@ -520,7 +545,8 @@ public final class Follower {
         }
         note(notes);
         new NestedIncludes(term, head).leaveOut();
-        if (following().position() == null) {
+        if (following().position() == null && following().comparedAt() == 0) {
+            // An earlier release has begun this table.
             mirror.spellings().learn(head);
             term.record(new SourceCompared(term.state().instant()));
         }
@@ -608,7 +634,7 @@ public final class Follower {
 
     private String behind(String why) {
         return "Table '" + term.state().name() + "' cannot catch up with "
-                + following().source() + ": " + why;
+                + (term.state().following() instanceof Following known ? known.source() : "its source") + ": " + why;
     }
 
     private Following following() {

@@ -152,7 +152,11 @@ final class Mirror {
     void mend(SourceHead head, Listing entries, Set<Long> replaced) {
         long sinceMillis = term.state().snapshots().lastEntry().getValue().timeMillis();
         reconciler.reconcile(
-                head, new Turn(head.current(), sinceMillis, false), entries, new Doubts(replaced, Set.of()), () -> {});
+                head,
+                new Turn(head.current(), sinceMillis, false),
+                () -> entries,
+                new Doubts(replaced, Set.of()),
+                () -> {});
         new Retaken(replaced, term.state()).expire(term);
     }
 

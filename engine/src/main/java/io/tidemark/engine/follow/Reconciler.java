@@ -8,6 +8,7 @@ import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourcePart;
+import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.Leader;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,10 +75,23 @@ final class Reconciler {
 
     /** @param lastCheck runs just before the record, and may refuse it */
     void reconcile(SourceHead head, Turn turn, Doubts doubts, Runnable lastCheck) {
-        reconcile(head, turn, entriesOf(turn.snapshot(), head.layoutFor(term.state())), doubts, lastCheck);
+        reconcile(head, turn, () -> entriesOf(turn.snapshot(), head.layoutFor(term.state())), doubts, lastCheck);
     }
 
-    void reconcile(SourceHead head, Turn turn, Listing entries, Doubts doubts, Runnable lastCheck) {
+    void reconcile(SourceHead head, Turn turn, Supplier<Listing> entries, Doubts doubts, Runnable lastCheck) {
+        try (RoundPin pin = new RoundPin(term, isFirstWithTail());
+                TailKeys keys = new TailKeys(term, workers, pin)) {
+            reconcile(head, turn, entries.get(), doubts, keys, lastCheck);
+        }
+    }
+
+    /** All its equality deletes go to the tail, so their keys are copied while its footers are read. */
+    private boolean isFirstWithTail() {
+        return position() == null && term.state().header().level() >= SnapshotsFollowed.LEVEL_OF_TAILS;
+    }
+
+    private void reconcile(
+            SourceHead head, Turn turn, Listing entries, Doubts doubts, TailKeys keys, Runnable lastCheck) {
         TableState state = term.state();
         long most = mostFiles();
         StaleFiles stale = new StaleFiles(term.node(), state);
@@ -98,11 +113,18 @@ final class Reconciler {
                 sieve.add(some);
                 requireRoom(most, sieve.restOfSnapshot(), 0);
             });
+            if (isFirstWithTail()) {
+                keys.begin(
+                        head.layoutFor(state),
+                        sieve.restOfSnapshot().stream()
+                                .filter(SourceFile::deletesByEquality)
+                                .toList());
+            }
             List<SourceFile> rest = Stream.concat(sieve.restOfSnapshot().stream(), staged.finish().stream())
                     .toList();
             requireRoom(most, rest, sieve.filesInRestOfTable());
             room.during(rest.stream().filter(SourceFile::holdsRows).count(), () -> {
-                reconcileRest(head, turn, rest, sieve.restOfTable().toList(), doubts, staged.pages(), lastCheck);
+                reconcileRest(head, turn, rest, sieve.restOfTable().toList(), doubts, staged.pages(), keys, lastCheck);
                 earlierTry = null;
                 return true;
             });
@@ -116,6 +138,7 @@ final class Reconciler {
             List<LiveFiles.Entry> had,
             Doubts doubts,
             int stagedPages,
+            TailKeys keys,
             Runnable lastCheck) {
         SourceSnapshot snapshot = turn.snapshot();
         term.node().metrics().counter(Follower.FULL_COMPARISONS).increment();
@@ -156,7 +179,7 @@ final class Reconciler {
         if (!rebound.isEmpty() || (otherRules && again && !removed.isEmpty())) {
             outdated.addAllFollowed();
         }
-        recorder.recordWhole(head, turn, difference, stagedPages, lastCheck);
+        recorder.recordWhole(head, turn, difference, stagedPages, keys, lastCheck);
     }
 
     private StagedFiles staging(SourceHead head, SourceSnapshot snapshot, long files) {

@@ -78,17 +78,16 @@ final class Recorder {
      * @param difference from the table's files to all of the snapshot's, whose footers have been read
      * @param ownCheck runs just before the record, and may refuse it
      */
-    void recordWhole(SourceHead head, Turn turn, Difference difference, int stagedPages, Runnable ownCheck) {
+    void recordWhole(
+            SourceHead head, Turn turn, Difference difference, int stagedPages, TailKeys keys, Runnable ownCheck) {
         Round round = new Round(term.state(), stagedPages);
         round.addStep(turn, difference, file -> footers.of(file.key()));
         if (head.tiesVectorsToEntries()) {
             round.requireOneEntryForEachVector();
         }
-        try (RoundPin pin = new RoundPin(term, false)) {
-            SnapshotsFollowed change = withDeletes(head, round, true, pin).orElseThrow();
-            ownCheck.run();
-            record(change);
-        }
+        SnapshotsFollowed change = withDeletes(head, round, true, keys).orElseThrow();
+        ownCheck.run();
+        record(change);
     }
 
     private int advancePlainly(SourceHead head, List<Turn> turns) {
@@ -170,26 +169,27 @@ final class Recorder {
         List<SourceFile> added = differences.stream()
                 .flatMap(difference -> difference.added().stream())
                 .toList();
-        try (RoundPin pin = new RoundPin(term, !added.stream().allMatch(SourceFile::holdsRows))) {
+        try (RoundPin pin = new RoundPin(term, !added.stream().allMatch(SourceFile::holdsRows));
+                TailKeys keys = new TailKeys(term, workers, pin)) {
             footers.read(head, added.stream());
             Round round = new Round(term.state(), 0);
             for (int i = 0; i < differences.size(); i++) {
                 round.addStep(turns.get(i), differences.get(i), file -> footers.of(file.key()));
             }
-            Optional<SnapshotsFollowed> change = withDeletes(head, round, false, pin);
+            Optional<SnapshotsFollowed> change = withDeletes(head, round, false, keys);
             change.ifPresent(this::record);
             return change.isPresent() ? differences.size() : 0;
         }
     }
 
     /** Empty if the round has only what changed, and a row may live again. */
-    private Optional<SnapshotsFollowed> withDeletes(SourceHead head, Round round, boolean complete, RoundPin pin) {
+    private Optional<SnapshotsFollowed> withDeletes(SourceHead head, Round round, boolean complete, TailKeys keys) {
         String layout = head.layoutFor(term.state());
         DeleteSearch search = new DeleteSearch(term, workers, layout, ruleOf(head), round, complete);
         // The level may have risen since a round of several steps began, and that one is finished as it began.
         return hasTail(round.before()) && round.steps().size() == 1
-                ? new WorkerDeletes(workers, search).change(pin)
-                : level5.change(search, pin);
+                ? new WorkerDeletes(workers, search).change(keys)
+                : level5.change(search, keys.pin());
     }
 
     private void record(SnapshotsFollowed change) {

@@ -54,7 +54,7 @@ public record StoreDeletedKeys(String layout, List<SourceFile> deletes, Output o
                 : Evidence.KeySet.pack(
                         sets,
                         output.names(node, "keys").get(),
-                        (location, bytes) -> Twins.put(node.store(), location, bytes));
+                        (location, bytes) -> Twins.put(node.store(), node.scheduler(), location, bytes));
     }
 
     @Override

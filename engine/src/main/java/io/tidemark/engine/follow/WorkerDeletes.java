@@ -1,6 +1,5 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.format.vector.DeleteLogShard;
@@ -9,10 +8,11 @@ import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -20,37 +20,26 @@ import java.util.TreeMap;
  * unless a row may live again: only a read of the files' keys tells that, and then it finds the dead rows too.
  */
 record WorkerDeletes(Workers workers, DeleteSearch search) {
-    private static final int KEY_FILES_PER_TASK = 256;
-
     /** Empty if the round has only what changed, and a row may live again. */
-    Optional<SnapshotsFollowed> change(RoundPin pin) {
+    Optional<SnapshotsFollowed> change(TailKeys keys) {
         Round round = search.round();
         if (search.isNeedless()) {
             return Optional.of(round.change(_ -> List.of(), null));
         }
-        Job job = pin.job();
+        Job job = keys.pin().job();
         boolean scans = search.compares() || round.freesAFile(round.deletions(), search.rule());
-        List<SourceFile> forTail = scans ? List.of() : forTail(round);
-        long keys = forTail.stream().mapToLong(SourceFile::rows).sum();
-        double keysPerTask = search.term().taskRows(keys);
-        List<StoreDeletedKeys> storing =
-                Groups.packed(forTail, file -> Math.max(file.rows() / keysPerTask, 1.0 / KEY_FILES_PER_TASK)).stream()
-                        .map(files -> new StoreDeletedKeys(search.layout(), files, job.output()))
-                        .toList();
-        try (Workers.Begun<StoreDeletedKeys.Stored> begun =
-                workers.begin(storing, storing.size() == 1 && keys <= search.fewRows())) {
-            return find(
-                            job,
-                            round.deletions().stream()
-                                    .filter(deletion -> scans || deletion.file().deletesByPosition())
-                                    .toList())
-                    .map(deletes -> {
-                        Map<SourceFile, List<StoredKeys>> stored = new HashMap<>();
-                        Iterator<SourceFile> files = forTail.iterator();
-                        begun.results().forEach(some -> some.byFile().forEach(sets -> stored.put(files.next(), sets)));
-                        return round.change(deletion -> stored.getOrDefault(deletion.file(), List.of()), deletes);
-                    });
-        }
+        Set<SourceFile> forTail = new LinkedHashSet<>(scans ? List.of() : forTail(round));
+        keys.begin(search.layout(), List.copyOf(forTail));
+        return find(
+                        job,
+                        round.deletions().stream()
+                                .filter(deletion -> scans || deletion.file().deletesByPosition())
+                                .toList())
+                .map(deletes -> {
+                    Map<SourceFile, List<StoredKeys>> stored = keys.await();
+                    stored.keySet().retainAll(forTail);
+                    return round.change(deletion -> stored.getOrDefault(deletion.file(), List.of()), deletes);
+                });
     }
 
     private List<SourceFile> forTail(Round round) {

@@ -14,6 +14,7 @@ import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.log.Sequencer;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -76,6 +77,11 @@ public record Term(
     public Outcome record(Change change, Runnable premise) {
         readBack.accept(change);
         return scheduler().await(sequencer.submit(change, Duration.ZERO, premise));
+    }
+
+    /** In one slot. They name no objects. */
+    public void recordTogether(List<Change> changes) {
+        sequencer.submitTogether(changes, Duration.ZERO).forEach(scheduler()::await);
     }
 
     /** The state once everything submitted so far is decided, on a sequencer that has not been fenced. */

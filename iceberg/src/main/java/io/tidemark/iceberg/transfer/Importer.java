@@ -32,7 +32,6 @@ import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.iceberg.write.TableHeaders;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.change.IndexPlanned;
-import io.tidemark.timeline.change.IndexesPlanned;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.state.DistinctKeys;
 import io.tidemark.timeline.state.HeaderNote;
@@ -171,8 +170,7 @@ public final class Importer {
             header = header.withProperties(header.properties()
                     .plusAll(InputProperties.declaring(header, header.schema().columns())));
         }
-        IndexesPlanned.check(indexes, header.atLevel(server.levelOfNewTables()));
-        List<Command> planning = indexes.isEmpty() ? List.of() : List.of(CreateIndex.of(indexes));
+        List<Command> planning = CreateIndex.ofNewTable(indexes, header.atLevel(server.levelOfNewTables()));
         if (foreign.files().isEmpty()) {
             return server.createTable(vacancy, header, planning);
         }

@@ -12,7 +12,6 @@ import io.tidemark.engine.source.SourceHead;
 import io.tidemark.format.run.Layout;
 import io.tidemark.store.Locations;
 import io.tidemark.timeline.change.IndexPlanned;
-import io.tidemark.timeline.change.IndexesPlanned;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Names;
@@ -73,11 +72,8 @@ public record NewFollowers(NodeContext context, Server server) {
                 header = header.withProperties(HeaderNote.PARTITION_ZONE.of(zone.getId()));
             }
             List<IndexPlanned> plans = withKeyIndex(indexes, head.identifiers(), header.id());
-            IndexesPlanned.check(plans, header.atLevel(server.levelOfNewTables()));
             List<Command> first = new ArrayList<>(List.of(new FollowCommand.BeginFollowing(source, head.uuid())));
-            if (!plans.isEmpty()) {
-                first.add(CreateIndex.of(plans));
-            }
+            first.addAll(CreateIndex.ofNewTable(plans, header.atLevel(server.levelOfNewTables())));
             return server.createTable(vacancy, header, first);
         } catch (TidemarkException e) {
             throw switch (e.code()) {
