@@ -211,7 +211,7 @@ class FollowUpgradeTest {
                 FreeName vacancy = server.vacancy("parcels", Caller.PRESENT);
                 // Its ids are derived only from a later instant, as if it had been made below level 3.
                 TableHeader header = new TableHeader(
-                                vacancy.newId(scheduler), "parcels", head.schema(), Retention.DEFAULT, false)
+                                vacancy.newId(), "parcels", head.schema(), Retention.DEFAULT, false)
                         .noting(HeaderNote.IDS_DERIVED_FROM, 1000L);
                 server.createTable(vacancy, header, List.of(new FollowCommand.BeginFollowing(name, head.uuid())));
                 add(source, lake.resolve("b.parquet"), fieldId, inFile);

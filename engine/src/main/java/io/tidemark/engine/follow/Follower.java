@@ -6,6 +6,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.FileRoom;
+import io.tidemark.engine.cleanup.StagedTables;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.Sources;
@@ -90,6 +91,7 @@ public final class Follower {
     private final BooleanSupplier hasName;
     private final AtomicBoolean started = new AtomicBoolean();
     private volatile @Nullable FollowingBegun beginning;
+    private @Nullable CompletableFuture<List<TableState>> rivalsAhead;
     private volatile @Nullable Mirror mirror;
     private @Nullable Stuck stuck;
 
@@ -411,12 +413,26 @@ public final class Follower {
         FollowingBegun begun = Objects.requireNonNull(beginning);
         CompletableFuture<SourceHead> look =
                 term.scheduler().fork(() -> term.node().sources().look(begun.source()));
+        rivalsAhead = term.scheduler().fork(this::findRivals);
         term.recordTogether(List.of(
                 begun,
                 new PathsSpelled(Map.of(), null),
                 new SourceCompared(term.state().instant())));
         start();
         return () -> term.scheduler().await(look).seenBy(term.state());
+    }
+
+    /** The other tables that were made for this name. The first try has listed them already. */
+    private List<TableState> rivals() {
+        CompletableFuture<List<TableState>> ahead = rivalsAhead;
+        rivalsAhead = null;
+        return ahead == null ? findRivals() : term.scheduler().await(ahead);
+    }
+
+    private List<TableState> findRivals() {
+        return new StagedTables(term.node().store(), term.scheduler())
+                .rivalsOf(term.state())
+                .toList();
     }
 
     private SourceHead followAndReport() {
@@ -551,7 +567,7 @@ public final class Follower {
             term.record(new SourceCompared(term.state().instant()));
         }
         if (following().position() == null) {
-            mirror.takeIn(head);
+            mirror.takeIn(head, this::rivals);
             checks.beginFirstPause();
         }
         noteSoundFirstDeletes();

@@ -11,6 +11,7 @@ import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceSnapshot;
+import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -106,9 +108,9 @@ final class Mirror {
     }
 
     /** Takes the current snapshot in, or first an earlier one whose take-in had begun. */
-    void takeIn(SourceHead head) {
+    void takeIn(SourceHead head, Supplier<List<TableState>> rivals) {
         try {
-            if (!resumeTakeIn(head)) {
+            if (!resumeTakeIn(head, rivals)) {
                 passing.end();
                 reconcile(head, Lineage.current(head), Doubts.NONE);
             }
@@ -118,8 +120,8 @@ final class Mirror {
     }
 
     /** Returns whether it has completed the take-in of an earlier snapshot. */
-    private boolean resumeTakeIn(SourceHead head) {
-        OptionalLong earlier = reconciler.findEarlierTry();
+    private boolean resumeTakeIn(SourceHead head, Supplier<List<TableState>> rivals) {
+        OptionalLong earlier = reconciler.findEarlierTry(rivals);
         return earlier.isPresent()
                 && head.find(earlier.getAsLong()).orElse(null) instanceof SourceSnapshot begun
                 && begun.id() != head.current().id()

@@ -66,8 +66,8 @@ final class Reconciler {
     }
 
     /** The snapshot whose take-in a try before this one had begun. Its staged files are used again. */
-    OptionalLong findEarlierTry() {
-        earlierTry = StagedFiles.earlierTry(term);
+    OptionalLong findEarlierTry(Supplier<List<TableState>> rivals) {
+        earlierTry = StagedFiles.earlierTry(term, rivals);
         return earlierTry == null
                 ? OptionalLong.empty()
                 : OptionalLong.of(earlierTry.plan().snapshotId());

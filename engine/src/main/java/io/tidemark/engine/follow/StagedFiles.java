@@ -2,7 +2,6 @@ package io.tidemark.engine.follow;
 
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.FileRoom;
-import io.tidemark.engine.cleanup.StagedTables;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.job.Term;
@@ -75,15 +74,14 @@ final class StagedFiles implements AutoCloseable {
     }
 
     /** A repeated request makes a table of its own, so a new one also looks at those that never got the name. */
-    static @Nullable Intake earlierTry(Term term) {
+    static @Nullable Intake earlierTry(Term term, Supplier<List<TableState>> rivals) {
         TableState state = term.state();
         Following following = Objects.requireNonNull(state.following());
         Intake own = state.files().intakeOf(Intake.FOLLOWER);
         if (own != null || following.position() != null) {
             return own;
         }
-        return new StagedTables(term.node().store(), term.scheduler())
-                .rivalsOf(state)
+        return rivals.get().stream()
                 .filter(rival -> rival.following() instanceof Following same
                         && same.source().equals(following.source())
                         && same.uuid().equals(following.uuid()))

@@ -111,7 +111,7 @@ public final class Importer {
     private TableState create(ImportRequest asked, List<IndexPlanned> indexes, Caller caller, FooterSteps footers) {
         Names.check("table", asked.table());
         FreeName vacancy = server.vacancy(asked.table(), caller);
-        String id = vacancy.newId(context.scheduler());
+        String id = vacancy.newId();
         FileRoom room = server.fileRoom();
         Map<String, List<String>> listed = asked.ofIceberg()
                 ? Map.of()

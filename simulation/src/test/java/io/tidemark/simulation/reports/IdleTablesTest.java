@@ -271,7 +271,7 @@ class IdleTablesTest {
 
     private void create(String name) {
         FreeName vacancy = server("a").vacancy(name, Caller.PRESENT);
-        ids.add(vacancy.newId(user));
+        ids.add(vacancy.newId());
         server("a")
                 .createTable(
                         vacancy,

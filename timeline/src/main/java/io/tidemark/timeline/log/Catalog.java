@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Maps table names to ids. {@code catalog/NAME/G} holds the id of the G-th table of that name; the next can be created
@@ -51,13 +52,14 @@ public final class Catalog {
 
     /** The table of the name, dropped or not, whose id ends so. */
     public Optional<Entry> withIdEnding(String name, String ending, Scheduler scheduler) {
+        // An entry that leaves the newest meanwhile may be missed, but then the caller's generation is taken too.
+        CompletableFuture<Optional<Entry>> older =
+                scheduler.fork(() -> store.stat(OLDER + name + "/" + ending).map(found -> read(found.location())));
         List<Entry> newest = scheduler.map(newest(name, GENERATIONS_SEARCHED), GENERATIONS_SEARCHED, this::read);
         return newest.stream()
                 .filter(entry -> entry.tableId().endsWith(ending))
                 .findFirst()
-                .or(() -> newest.size() < GENERATIONS_SEARCHED
-                        ? Optional.empty()
-                        : store.stat(OLDER + name + "/" + ending).map(found -> read(found.location())));
+                .or(() -> newest.size() < GENERATIONS_SEARCHED ? Optional.empty() : scheduler.await(older));
     }
 
     /** Of all the tables of the name, but for entries that are damaged. */

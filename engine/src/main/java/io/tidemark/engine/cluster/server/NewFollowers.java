@@ -66,8 +66,7 @@ public record NewFollowers(NodeContext context, Server server) {
         FreeName vacancy = server.vacancy(table, caller);
         try {
             SourceHead head = context.scheduler().await(look).atLevel(server.levelOfNewTables());
-            TableHeader header =
-                    new TableHeader(vacancy.newId(context.scheduler()), table, head.schema(), retention, false);
+            TableHeader header = new TableHeader(vacancy.newId(), table, head.schema(), retention, false);
             if (zone != null) {
                 header = header.withProperties(HeaderNote.PARTITION_ZONE.of(zone.getId()));
             }

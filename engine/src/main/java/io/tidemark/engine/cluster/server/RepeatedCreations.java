@@ -9,14 +9,6 @@ import java.util.function.Supplier;
 
 /** Lets all copies of a request make one table between them, even if that one has been dropped since. */
 record RepeatedCreations(Host host, HostedTables tables) {
-    FreeName bind(String name, FreeName vacancy, Caller caller) {
-        if (vacancy.generation() > 0) {
-            caller.confirmCreation(name, vacancy.generation());
-        }
-        return new FreeName(
-                vacancy.generation(), vacancy.firstInstant(), idEnding(caller).orElse(""), vacancy.forerunnerId());
-    }
-
     TableState once(String name, Caller caller, Supplier<TableState> create) {
         try {
             return create.get();
@@ -40,6 +32,11 @@ record RepeatedCreations(Host host, HostedTables tables) {
                         .catalog()
                         .withIdEnding(name, ending, host.node().scheduler()))
                 .map(Catalog.Entry::tableId);
+    }
+
+    String newId(Caller caller) {
+        String ending = idEnding(caller).orElse("");
+        return host.node().scheduler().uniqueName().substring(ending.length()) + ending;
     }
 
     private static Optional<String> idEnding(Caller caller) {

@@ -159,7 +159,7 @@ public final class Server implements AutoCloseable {
     }
 
     public TableState createTable(FreeName vacancy, TableDefinition definition) {
-        String id = vacancy.newId(host.node().scheduler());
+        String id = vacancy.newId();
         return createTable(vacancy, definition.header(id), List.of());
     }
 
@@ -170,7 +170,7 @@ public final class Server implements AutoCloseable {
 
     /** Throws {@code exists} if a table has the name. */
     public FreeName vacancy(String name, Caller caller) {
-        return creations.bind(name, maker.vacancy(name, caller), caller);
+        return maker.vacancy(name, caller);
     }
 
     /** Returns the table that {@code create} makes, or that an earlier copy of the caller's request made. */

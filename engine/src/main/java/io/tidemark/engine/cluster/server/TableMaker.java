@@ -28,11 +28,12 @@ record TableMaker(Host host, HostedTables tables) {
                         ? OptionalLong.empty()
                         : OptionalLong.of(host.liveNames().instantAfterDrops(name)));
         Optional<Catalog.Entry> previous = host.liveNames().catalog().latest(name);
+        RepeatedCreations creations = new RepeatedCreations(host, tables);
         // Only after that entry, or another copy could make and lose a table between the two.
-        CompletableFuture<Boolean> madeBefore = scheduler.fork(() -> previous.isPresent()
-                && new RepeatedCreations(host, tables).madeBy(name, caller).isPresent());
-        long afterPrevious =
-                previous.map(entry -> droppedTable(entry).instant() + 1).orElse(0L);
+        CompletableFuture<Boolean> madeBefore = scheduler.fork(
+                () -> previous.isPresent() && creations.madeBy(name, caller).isPresent());
+        TableState forerunner = previous.map(this::droppedTable).orElse(null);
+        long afterPrevious = forerunner == null ? 0 : forerunner.instant() + 1;
         // The catalog may have lost the entry of a table, or of a dropped one.
         long afterDrops = scheduler.await(ifUnlisted).orElseGet(() -> {
             tables.lostEntries().requireNoneNamed(name);
@@ -42,25 +43,32 @@ record TableMaker(Host host, HostedTables tables) {
         if (scheduler.await(madeBefore)) {
             throw ErrorCode.EXISTS.error("This request has already made table '" + name + "'");
         }
+        int generation = previous.map(entry -> entry.generation() + 1).orElse(0);
+        if (generation > 0) {
+            caller.confirmCreation(name, generation);
+        }
         return new FreeName(
-                previous.map(entry -> entry.generation() + 1).orElse(0),
+                generation,
                 // A history that the store has lost may have had a table of this name too.
                 Math.max(Math.max(afterPrevious, afterDrops), host.memory().firstInstant()),
-                "",
-                previous.map(Catalog.Entry::tableId).orElse(null));
+                creations.newId(caller),
+                forerunner);
     }
 
     TableState create(FreeName vacancy, TableHeader header, List<Command> first) {
         String name = header.name();
         Scheduler scheduler = host.node().scheduler();
         StagedTables staged = new StagedTables(host.node().store(), scheduler);
-        CompletableFuture<?> staging = scheduler.start(() -> {
+        CompletableFuture<?> notes = scheduler.start(() -> {
             if (!first.isEmpty()) {
                 staged.add(header.id(), name);
             }
+            if (vacancy.forerunner() instanceof TableState old) {
+                new ForerunnerRequests(host.node()).save(old);
+            }
         });
         // An Iceberg client brings the id that it was given, and may bring it twice.
-        if (host.logOf(header.id()).started()) {
+        if (!header.id().equals(vacancy.newId()) && host.logOf(header.id()).started()) {
             throw ErrorCode.UNAVAILABLE.error("Cannot tell whether table '" + name + "' was created: its id is in use");
         }
         TableCreated creation = vacancy.creation(withFeatures(InputProperties.forNewTable(header)));
@@ -75,8 +83,9 @@ record TableMaker(Host host, HostedTables tables) {
                 scheduler.start(() -> host.wakeSchedule().add(visit));
         HostedTable table = tables.hosted(header.id());
         try {
-            // Without that entry, nobody would erase what these commands record if this server died.
-            scheduler.await(staging);
+            // A table that is not staged would never be erased if this server died, and it reads its forerunner's
+            // requests once.
+            scheduler.await(notes);
             first.forEach(command -> table.execute(command, table.known(), Caller.PRESENT));
             scheduler.await(scheduling);
         } catch (TidemarkException e) {
@@ -93,12 +102,12 @@ record TableMaker(Host host, HostedTables tables) {
         if (!first.isEmpty()) {
             host.lifetime().attempt("Unstaging table " + name, () -> staged.remove(header.id(), name));
         }
-        if (vacancy.forerunnerId() instanceof String old) {
+        if (vacancy.forerunner() instanceof TableState old) {
             host.lifetime()
                     .attempt(
-                            "Deleting the dropped table " + old,
+                            "Deleting the dropped table " + old.id(),
                             () -> DropsByName.deleteUnlessKept(
-                                    host.node(), tables.hosted(old).timeline()));
+                                    host.node(), tables.hosted(old.id()).timeline()));
         }
         return table.fresh();
     }
@@ -128,7 +137,10 @@ record TableMaker(Host host, HostedTables tables) {
         boolean shutOut;
         try {
             FreeName vacancy = vacancy(name, Caller.PRESENT);
-            String id = host.node().scheduler().uniqueName();
+            String id = vacancy.newId();
+            if (vacancy.forerunner() instanceof TableState old) {
+                new ForerunnerRequests(host.node()).save(old);
+            }
             host.logOf(id)
                     .create(
                             vacancy.creation(new TableHeader(
@@ -148,7 +160,7 @@ record TableMaker(Host host, HostedTables tables) {
         }
     }
 
-    /** Throws {@code exists} unless it is dropped. Its request ids must be saved before the next table is made. */
+    /** Throws {@code exists} unless it is dropped. */
     private TableState droppedTable(Catalog.Entry entry) {
         HostedTable table = tables.hosted(entry.tableId());
         // A drop is final.
@@ -160,7 +172,6 @@ record TableMaker(Host host, HostedTables tables) {
             host.liveNames().list(table.timeline());
             throw exists(entry.name());
         }
-        new ForerunnerRequests(host.node()).save(old);
         return old;
     }
 
