@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Heap;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.ParallelListing;
@@ -48,6 +49,7 @@ public final class FileRoom {
     /** A take-in holds many copies of each path. */
     private static final double CHARACTERS_AS_HEAVY_AS_A_FILE = 200;
 
+    private static final int SHORT_LISTINGS_AT_ONCE = 256;
     private static final int SAMPLES_OF_A_TABLE = 16;
 
     private final Heap heap;
@@ -162,11 +164,21 @@ public final class FileRoom {
                 if (first.size() < FEW_FILES) {
                     return first;
                 }
+                ParallelListing listing = new ParallelListing(store, scheduler, folder);
+                int most = mostNames(first);
+                int few = most / SHORT_LISTINGS_AT_ONCE;
+                // A bucket's pages mostly wait, so its short listings do not take turns.
+                if (Locations.isS3Uri(folder) && few > first.size()) {
+                    List<ObjectInfo> some = listing.after(first, few);
+                    if (some.size() <= few) {
+                        return some;
+                    }
+                }
                 while (inLongListing.getAndSet(true)) {
                     scheduler.sleep(Duration.ofMillis(10));
                 }
                 try {
-                    return whole(new ParallelListing(store, scheduler, folder), folder, first);
+                    return whole(listing, folder, first);
                 } finally {
                     inLongListing.set(false);
                 }
@@ -174,10 +186,13 @@ public final class FileRoom {
         };
     }
 
-    private List<ObjectInfo> whole(ParallelListing listing, String folder, List<ObjectInfo> first) {
+    private int mostNames(List<ObjectInfo> first) {
         long weight = weightOf(first.stream().map(ObjectInfo::location).toList());
-        int most =
-                Math.clamp(LISTED_FOR_A_FILE * mostFiles() * first.size() / weight, FEW_FILES, Integer.MAX_VALUE - 1);
+        return Math.clamp(LISTED_FOR_A_FILE * mostFiles() * first.size() / weight, FEW_FILES, Integer.MAX_VALUE - 1);
+    }
+
+    private List<ObjectInfo> whole(ParallelListing listing, String folder, List<ObjectInfo> first) {
+        int most = mostNames(first);
         List<ObjectInfo> listed = listing.after(first, most);
         if (listed.size() > most) {
             throw refuse("take " + folder + ", which has over " + most + " files");

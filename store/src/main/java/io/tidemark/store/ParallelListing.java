@@ -20,6 +20,7 @@ public final class ParallelListing {
 
     private static final int STRETCHES = 32;
     private static final int GUESSES_AT_ONCE = 64;
+    private static final int PAGES_BEFORE_GUESSES = 3;
 
     /** As a bucket's, which compares UTF-8. */
     private static final Comparator<String> ORDER =
@@ -49,7 +50,7 @@ public final class ParallelListing {
     }
 
     /**
-     * The whole folder in name order, or more than {@code most} of its objects.
+     * The whole folder in name order, or more than {@code most} of its objects. A second call goes on from there.
      *
      * @param first its first page, which is full
      */
@@ -111,7 +112,7 @@ public final class ParallelListing {
     private List<Request> requestsFor(List<Stretch> open) {
         List<Request> requests = new ArrayList<>();
         open.stream().limit(STRETCHES).forEach(gap -> requests.add(new Request(gap.after, PAGE)));
-        if (open.size() < STRETCHES) {
+        if (open.size() < STRETCHES && found.size() >= PAGES_BEFORE_GUESSES * PAGE) {
             for (Stretch gap : open) {
                 guessesIn(gap)
                         .limit(GUESSES_AT_ONCE / open.size())

@@ -38,10 +38,6 @@ public record SharedInspection(Storage node, TaskBoard board, String tableId, Sc
     private static final int MOST_FILES_PER_TASK = 512;
 
     private static final int PARALLEL_SURVEYS = 1024;
-    private static final int MOST_STRETCHES = 16;
-
-    /** Each stretch has a step unfinished, whose footers a repeat would read again. */
-    private static final int LEAST_STEPS_PER_STRETCH = 8;
 
     private static final int MOST_PARALLEL_SURVEYS_PER_TASK = 32;
 
@@ -91,9 +87,9 @@ public record SharedInspection(Storage node, TaskBoard board, String tableId, Sc
             AtomicInteger left = new AtomicInteger(unread.size());
             unread.forEach(some -> inOrder.add(new Group(some, step, left)));
         }
-        // S3 limits the requests to each prefix, and neighbours share theirs.
-        List<Group> groups =
-                Groups.interleaved(inOrder, Math.clamp(steps.size() / LEAST_STEPS_PER_STRETCH, 1, MOST_STRETCHES));
+        // S3 limits the requests to each prefix, and neighbours share theirs. So each slot reads in a stretch of its
+        // own.
+        List<Group> groups = Groups.interleaved(inOrder, Math.clamp(slots, 1, steps.size()));
         int parallelism = Math.clamp(
                 PARALLEL_SURVEYS / Math.max(1, Math.min(slots, groups.size())), 1, MOST_PARALLEL_SURVEYS_PER_TASK);
         // Beside commits the server leaves nearly all to the workers.

@@ -28,6 +28,9 @@ import java.util.concurrent.CompletableFuture;
 record StagedCommit(Term term, Committed whole, WipeGuard guard, RetiredStores retired) {
     private static final int PAGES_PER_BATCH = 4;
 
+    /** No writer waits behind those of a table's first commit. */
+    private static final int PAGES_PER_FIRST_BATCH = 32;
+
     /** Each later commit of files reads a page of each run of receipts, so fewer go into the state. */
     private static final int MOST_PAGES_OF_RECEIPTS = 4;
 
@@ -71,9 +74,10 @@ record StagedCommit(Term term, Committed whole, WipeGuard guard, RetiredStores r
     private void stage(Job job, List<List<DataFile>> pages) {
         Intake.Plan plan = new Intake.Plan(0, "", whole.parts().size());
         Deque<CompletableFuture<Outcome>> sent = new ArrayDeque<>();
+        int perBatch = Committed.neverWritten(term.state()) ? PAGES_PER_FIRST_BATCH : PAGES_PER_BATCH;
         for (int number = 0; number < pages.size(); number++) {
             FilesStaged step = new FilesStaged(job.pin(), plan, number, PackedFiles.of(pages.get(number), _ -> null));
-            if (sent.size() == PAGES_PER_BATCH) {
+            if (sent.size() == perBatch) {
                 job.await(sent.remove());
             }
             sent.add(job.record(step));

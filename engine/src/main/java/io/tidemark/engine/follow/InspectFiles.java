@@ -1,7 +1,9 @@
 package io.tidemark.engine.follow;
 
+import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Storage;
+import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.format.parquet.ParquetSource;
@@ -14,19 +16,38 @@ import org.jspecify.annotations.Nullable;
  * Reads the footers of new data files.
  *
  * @param packFor the id of the table for whose builds it leaves the footers
+ * @param shareOfAPage it is one of many that run at once
  */
 public record InspectFiles(
         String layout,
         Schema schema,
         List<SourceFile> files,
-        @Nullable String packFor) implements SourceTask<InspectFiles.Inspected> {
+        @Nullable String packFor,
+        @Since(InspectFiles.LEVEL_OF_SHARES) boolean shareOfAPage)
+        implements SourceTask<InspectFiles.Inspected> {
+    static final int LEVEL_OF_SHARES = 6;
+    private static final int PARALLEL_READS_OF_A_SHARE = 32;
+
+    public InspectFiles(String layout, Schema schema, List<SourceFile> files, @Nullable String packFor) {
+        this(layout, schema, files, packFor, false);
+    }
+
+    /** The same work, in tasks of so many files. */
+    List<InspectFiles> inShares(int size) {
+        return Groups.ofSize(files, size).stream()
+                .map(some -> new InspectFiles(layout, schema, some, packFor, true))
+                .toList();
+    }
+
     public record Inspected(List<ParquetSource> list) {}
 
     /** Only the last task of a change is not full, and it has the allowance that gives small files their digests at once. */
     @Override
     public NodeContext reading(NodeContext node) {
         return node.during(
-                files.size() < Footers.PER_TASK ? TakeIn.of(node.store()) : TakeIn.partOf(node.store(), true));
+                files.size() < Footers.PER_TASK && !shareOfAPage
+                        ? TakeIn.of(node.store())
+                        : TakeIn.partOf(node.store(), true));
     }
 
     @Override
@@ -36,7 +57,9 @@ public record InspectFiles(
                         packFor,
                         files,
                         SourceFile::location,
-                        SourceTask.parallelReads(node),
+                        Math.min(
+                                SourceTask.parallelReads(node),
+                                shareOfAPage ? PARALLEL_READS_OF_A_SHARE : Integer.MAX_VALUE),
                         file -> source.inspect(file, schema)));
     }
 

@@ -32,8 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reconciler {
     private static final double ENTRIES_PER_TASK = 20_000;
+    private static final double LEAST_ENTRIES_PER_TASK = 2_000;
 
-    private static final int LISTING_TASKS_AT_ONCE = 16;
+    private static final int LISTING_TASKS_AT_ONCE = 64;
+    private static final double ENTRIES_AT_ONCE = 320_000;
 
     /**
      * The ids of files that are not to be kept as they are.
@@ -204,22 +206,35 @@ final class Reconciler {
                 .toList();
         // A task that has stopped early has read too much, so its list is refused.
         long stopAt = (most + 1) * ReadParts.WEIGHT_OF_A_FILE;
-        List<ReadParts> tasks = Groups.packed(parts, part -> part.files() / ENTRIES_PER_TASK).stream()
+        double perTask = Math.clamp(
+                parts.stream().mapToDouble(SourcePart::files).sum()
+                        / Math.max(1, term.board().slots()),
+                LEAST_ENTRIES_PER_TASK,
+                ENTRIES_PER_TASK);
+        List<ReadParts> tasks = Groups.packed(parts, part -> part.files() / perTask).stream()
                 .map(group -> new ReadParts(layout, group, stopAt))
                 .toList();
-        int atOnce = Math.clamp(most / (long) ENTRIES_PER_TASK / 2, 1, LISTING_TASKS_AT_ONCE);
+        double entriesAtOnce = Math.clamp(most / 2.0, ENTRIES_PER_TASK, ENTRIES_AT_ONCE);
+        List<List<ReadParts>> rounds = Groups.packed(
+                tasks,
+                task -> Math.max(
+                        task.parts().stream().mapToDouble(SourcePart::files).sum() / entriesAtOnce,
+                        1.0 / LISTING_TASKS_AT_ONCE));
         return new Listing(
                 parts.stream()
                         .filter(part -> !part.deletes())
                         .mapToLong(SourcePart::files)
                         .sum(),
                 taker -> {
-                    for (List<ReadParts> some : Groups.ofSize(tasks, atOnce)) {
-                        List<SourceFile> entries = workers.runAll(some, tasks.size() == 1).stream()
-                                .flatMap(read -> read.list().stream())
-                                .toList();
-                        requireRoom(most, entries, 0);
-                        taker.accept(entries);
+                    for (List<ReadParts> round : rounds) {
+                        try (Workers.Begun<ReadParts.Entries> begun = workers.begin(round, tasks.size() == 1)) {
+                            // Footers are read as soon as the first entries are here.
+                            for (int task = 0; task < round.size(); task++) {
+                                List<SourceFile> entries = begun.result(task).list();
+                                requireRoom(most, entries, 0);
+                                taker.accept(entries);
+                            }
+                        }
                     }
                 });
     }

@@ -7,6 +7,7 @@ import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.task.Lane;
+import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.change.FilesStaged;
 import io.tidemark.timeline.log.Outcome;
@@ -21,8 +22,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -38,12 +41,10 @@ import org.slf4j.LoggerFactory;
  */
 final class StagedFiles implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StagedFiles.class);
-    private static final int PAGES_PER_BATCH = 16;
+    private static final int PAGES_PER_BATCH = 32;
     private static final int TASKS_PER_SLOT = 2;
 
-    /** @param task null if an earlier try has the page */
-    private record Step(
-            Supplier<PackedFiles> page, @Nullable CompletableFuture<Result> task) {}
+    private static final int FILES_PER_SHARE = 2 * FooterPacks.FILES_PER_PACK;
 
     private final Term term;
     private final Workers workers;
@@ -53,7 +54,9 @@ final class StagedFiles implements AutoCloseable {
     private final @Nullable Intake earlier;
     private final TaskGroup group = new TaskGroup(Lane.UPKEEP, true);
     private final List<SourceFile> waiting = new ArrayList<>();
-    private final Deque<Step> running = new ArrayDeque<>();
+    private final Deque<CompletableFuture<PackedFiles>> running = new ArrayDeque<>();
+    private final Set<CompletableFuture<Result>> submitted = new LinkedHashSet<>();
+    private boolean closed;
     private final Deque<CompletableFuture<Outcome>> recording = new ArrayDeque<>();
     private int pages;
     private int reusedPages;
@@ -125,28 +128,26 @@ final class StagedFiles implements AutoCloseable {
         waiting.clear();
         long free = room.mostFiles();
         if (reusable(pages + running.size(), files) instanceof PackedFiles known) {
-            running.add(new Step(() -> known, null));
+            running.add(CompletableFuture.completedFuture(known));
             reusedPages++;
         } else if (free == 0) {
             TidemarkException refusal = room.refuse("follow a snapshot of about " + plan.files() + " more files");
             term.record(new FilesStaged(Intake.FOLLOWER, plan, 0, null));
             throw refusal;
         } else {
-            CompletableFuture<Result> task =
-                    term.board().submit(term.state().id(), inspection.apply(files), group, null);
-            running.add(new Step(() -> pack(files, task), task));
+            running.add(read(files));
         }
         long most = Math.min(
                 (long) TASKS_PER_SLOT * term.board().slots(),
                 free / term.settings().filesPerPage());
-        while (running.peek() instanceof Step next
-                && (running.size() > most || next.task == null || next.task.isDone())) {
+        while (running.peek() instanceof CompletableFuture<PackedFiles> next
+                && (running.size() > most || next.isDone())) {
             recordNext();
         }
     }
 
     private void recordNext() {
-        PackedFiles page = running.element().page.get();
+        PackedFiles page = workers.await(running.element());
         running.remove();
         // A record replaces all later pages, so those are recorded again once there has been one.
         boolean there = recording.isEmpty()
@@ -179,9 +180,46 @@ final class StagedFiles implements AutoCloseable {
         return same ? known : null;
     }
 
-    private PackedFiles pack(List<SourceFile> files, CompletableFuture<Result> task) {
-        List<ParquetSource> footers =
-                workers.await(task).get(InspectFiles.Inspected.class).list();
+    /**
+     * With more slots than pages, several tasks read a page. Each queues the next when it ends, so that all pages advance together and the
+     * reads stay spread over the source's prefixes.
+     */
+    private CompletableFuture<PackedFiles> read(List<SourceFile> files) {
+        long allPages = Math.max(1, Math.ceilDiv(plan.files(), term.settings().filesPerPage()));
+        int atOnce = (int) Math.ceilDiv(term.board().slots(), allPages);
+        InspectFiles whole = inspection.apply(files);
+        List<InspectFiles> tasks = atOnce > 1
+                        && files.size() == Footers.PER_TASK
+                        && term.state().header().level() >= InspectFiles.LEVEL_OF_SHARES
+                ? whole.inShares(FILES_PER_SHARE)
+                : List.of(whole);
+        List<CompletableFuture<Result>> results = new ArrayList<>();
+        for (InspectFiles task : tasks) {
+            int before = results.size() - Math.max(1, atOnce);
+            results.add(before < 0 ? submit(task) : results.get(before).thenCompose(_ -> submit(task)));
+        }
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(_ -> term.scheduler().forAll(() -> term.scheduler().fork(() -> pack(files, results))));
+    }
+
+    private CompletableFuture<Result> submit(InspectFiles task) {
+        CompletableFuture<Result> result = term.board().submit(term.state().id(), task, group, null);
+        boolean late;
+        synchronized (submitted) {
+            submitted.removeIf(CompletableFuture::isDone);
+            submitted.add(result);
+            late = closed;
+        }
+        if (late) {
+            result.cancel(false);
+        }
+        return result;
+    }
+
+    private static PackedFiles pack(List<SourceFile> files, List<CompletableFuture<Result>> results) {
+        List<ParquetSource> footers = results.stream()
+                .flatMap(result -> result.resultNow().get(InspectFiles.Inspected.class).list().stream())
+                .toList();
         return PackedFiles.of(
                 IntStream.range(0, files.size())
                         .mapToObj(id -> new DataFile(id, footers.get(id), 0, 0, DataFile.NOT_REMOVED, 0, null))
@@ -191,6 +229,11 @@ final class StagedFiles implements AutoCloseable {
 
     @Override
     public void close() {
-        running.stream().flatMap(step -> Stream.ofNullable(step.task)).forEach(task -> task.cancel(false));
+        List<CompletableFuture<Result>> left;
+        synchronized (submitted) {
+            closed = true;
+            left = List.copyOf(submitted);
+        }
+        left.forEach(task -> task.cancel(false));
     }
 }

@@ -25,10 +25,11 @@ record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String t
     record Begun<R>(Workers workers, List<? extends Task<R>> tasks, List<CompletableFuture<Result>> submitted)
             implements AutoCloseable {
         List<R> results() {
-            return IntStream.range(0, tasks.size())
-                    .mapToObj(i ->
-                            workers.await(submitted.get(i)).get(tasks.get(i).resultType()))
-                    .toList();
+            return IntStream.range(0, tasks.size()).mapToObj(this::result).toList();
+        }
+
+        R result(int task) {
+            return workers.await(submitted.get(task)).get(tasks.get(task).resultType());
         }
 
         @Override
@@ -73,7 +74,7 @@ record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String t
         return small ? TaskGroup.awaited() : new TaskGroup(Lane.UPKEEP, true);
     }
 
-    Result await(CompletableFuture<Result> task) {
+    <T> T await(CompletableFuture<T> task) {
         while (!scheduler.awaitDone(task, CHECK_INTERVAL)) {
             if (!lifetime.alive()) {
                 throw Term.ended();
