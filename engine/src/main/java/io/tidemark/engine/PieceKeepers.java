@@ -4,12 +4,15 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.KeyHash;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,12 @@ public final class PieceKeepers {
     /** With this many, and fewer that answer, a firewall is likely. Finding each of hundreds silent would take longer than the merge. */
     private static final int MOST_SHUNNED = 8;
 
+    /** A worker's merges begin together. If all fetched at once, its cores would idle until then, and its network afterwards. */
+    private static final int FETCHES_AT_ONCE = 2;
+
+    private static final Duration LONGEST_WAIT_FOR_A_TURN = Duration.ofSeconds(10);
+
+    private final Deque<CompletableFuture<?>> lastFetches = new ArrayDeque<>();
     private final Scheduler scheduler;
     private final @Nullable String url;
     private final Map<String, Long> shunnedSinceNanos = new ConcurrentHashMap<>();
@@ -59,6 +68,18 @@ public final class PieceKeepers {
                 .filter(other -> !shunnedSinceNanos.containsKey(other))
                 .max(Comparator.comparingLong(other -> KeyHash.of((keeper + other).getBytes(StandardCharsets.UTF_8))))
                 .filter(this::isThere);
+    }
+
+    /** Returns when a large fetch may begin. The caller completes the future to let the next one go. */
+    public void awaitTurn(CompletableFuture<?> passed) {
+        CompletableFuture<?> before;
+        synchronized (lastFetches) {
+            lastFetches.add(passed);
+            before = lastFetches.size() > FETCHES_AT_ONCE ? lastFetches.remove() : null;
+        }
+        if (before != null) {
+            scheduler.awaitDone(before, LONGEST_WAIT_FOR_A_TURN);
+        }
     }
 
     public void shun(String keeper) {

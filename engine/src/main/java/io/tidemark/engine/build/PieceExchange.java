@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,7 +51,7 @@ public final class PieceExchange {
 
     private static final Duration MOST_PATIENCE = Duration.ofSeconds(20);
     private static final Duration BETWEEN_DOUBTS = Duration.ofMillis(250);
-    private static final int PARALLEL_REQUESTS = 8;
+    private static final int PARALLEL_REQUESTS = 16;
     private static final double BYTES_PER_REQUEST = 2 << 20;
 
     /** In the cache, marks a piece whose slices a worker did not give. It may give the small ones, and not the large. */
@@ -141,16 +142,26 @@ public final class PieceExchange {
                             .forEach(some -> requests.add(Map.entry(worker, some))));
             // Merges start together, and would all ask the same worker first.
             Collections.shuffle(requests, node.scheduler().random());
-            return node
-                    .scheduler()
-                    .map(
-                            requests,
-                            PARALLEL_REQUESTS,
-                            request ->
-                                    fetch(request.getKey(), request.getValue()) ? List.<Read>of() : request.getValue())
-                    .stream()
-                    .flatMap(List::stream)
-                    .toList();
+            return sendAll(requests).stream().flatMap(List::stream).toList();
+        }
+
+        /** A large fetch has its turn until its last request is sent, so that one slow keeper holds up no other merge. */
+        private List<List<Read>> sendAll(List<Map.Entry<String, List<Read>>> requests) {
+            CompletableFuture<Boolean> allSent = new CompletableFuture<>();
+            AtomicInteger unsent = new AtomicInteger(requests.size());
+            try {
+                if (requests.size() > 2 * PARALLEL_REQUESTS) {
+                    node.pieces().awaitTurn(allSent);
+                }
+                return node.scheduler().map(requests, PARALLEL_REQUESTS, request -> {
+                    if (unsent.decrementAndGet() == 0) {
+                        allSent.complete(true);
+                    }
+                    return fetch(request.getKey(), request.getValue()) ? List.of() : request.getValue();
+                });
+            } finally {
+                allSent.complete(true);
+            }
         }
 
         /** Empty unless a worker, which may be this one, is worth asking. */

@@ -44,6 +44,7 @@ final class EndpointLimit {
     private final Map<String, Steered> byServer = new HashMap<>();
     private final Map<Lane, Line> lines = new EnumMap<>(Lane.class);
     private int limit = Integer.MAX_VALUE;
+    private int ceiling = Integer.MAX_VALUE;
     private int inFlight;
     private long changedNanos;
     private double meanInUse;
@@ -81,8 +82,14 @@ final class EndpointLimit {
         applyLeast();
     }
 
+    /** It holds whatever the servers say. */
+    synchronized void setCeiling(int places) {
+        ceiling = places;
+        applyLeast();
+    }
+
     synchronized boolean applies() {
-        return !byServer.isEmpty();
+        return !byServer.isEmpty() || ceiling < Integer.MAX_VALUE;
     }
 
     synchronized int limit() {
@@ -120,8 +127,7 @@ final class EndpointLimit {
         lines.values().forEach(this::writeOffIfStalled);
         limit = byServer.values().stream()
                 .mapToInt(steered -> steered.room.measuring() ? 1 : (int) steered.limit)
-                .min()
-                .orElse(Integer.MAX_VALUE);
+                .reduce(ceiling, Math::min);
         admit();
     }
 

@@ -15,6 +15,15 @@ public final class WorkerLimits {
     /** One nearly fills a disk, and a commit's sync waits for all of them (journal/decisions/yielding-to-ingest.md). */
     private static final int WRITES_AT_A_DISK = 2;
 
+    /**
+     * Among many stores, every task comes to wait for the slowest, and a small store does not recover from thousands of
+     * requests at once. So each gets at most twice its part of what the slots may have in flight.
+     */
+    private static final int MANY_ENDPOINTS = 8;
+
+    private static final int REQUESTS_PER_SLOT = 100;
+    private static final int LEAST_CEILING = 8;
+
     private record News(Map<String, Room> rooms, long untilNanos) {}
 
     private final Scheduler scheduler;
@@ -46,7 +55,14 @@ public final class WorkerLimits {
 
     synchronized Optional<EndpointLimit> at(String endpoint) {
         forgetSilentServers();
-        return Optional.of(limits.computeIfAbsent(endpoint, this::newLimit)).filter(EndpointLimit::applies);
+        if (!limits.containsKey(endpoint)) {
+            limits.put(endpoint, newLimit(endpoint));
+            if (limits.size() >= MANY_ENDPOINTS) {
+                int ceiling = Math.max(LEAST_CEILING, slots * REQUESTS_PER_SLOT / limits.size());
+                limits.values().forEach(limit -> limit.setCeiling(ceiling));
+            }
+        }
+        return Optional.ofNullable(limits.get(endpoint)).filter(EndpointLimit::applies);
     }
 
     /** Replaces that server's last word. */

@@ -7,7 +7,9 @@ import io.tidemark.engine.Transport;
 import io.tidemark.engine.cluster.identity.Acquaintances;
 import io.tidemark.engine.cluster.identity.Proofs;
 import io.tidemark.node.access.Tokens;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
@@ -64,6 +66,7 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
 
     private static final Logger LOG = LoggerFactory.getLogger(HttpTransport.class);
     private static final Duration ROLL_CALL = Duration.ofSeconds(1);
+    private static final int MOST_BYTES_TAKEN_ON_TRUST = 8 << 20;
     private static final String MEDIA_TYPE = "application/octet-stream";
     private static final ConnectionConfig CONNECTIONS = ConnectionConfig.custom()
             .setSocketTimeout(Timeout.DISABLED)
@@ -242,7 +245,7 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
     }
 
     private byte[] body(String url, ClassicHttpResponse reply) throws IOException {
-        byte[] body = reply.getEntity() == null ? new byte[0] : EntityUtils.toByteArray(reply.getEntity());
+        byte[] body = reply.getEntity() == null ? new byte[0] : bytesOf(reply.getEntity());
         if (reply.getCode() == HttpStatus.SC_OK) {
 
             return body;
@@ -251,6 +254,19 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
             warnOnce(url, "it refuses this node's token");
         }
         throw unavailable(url, new String(body, StandardCharsets.UTF_8));
+    }
+
+    /** The library would read a merge's megabytes 4 KB at a time, and then copy them. */
+    private static byte[] bytesOf(HttpEntity body) throws IOException {
+        long length = body.getContentLength();
+        if (length < 0 || length > MOST_BYTES_TAKEN_ON_TRUST) {
+            return EntityUtils.toByteArray(body);
+        }
+        try (InputStream content = body.getContent()) {
+            byte[] bytes = new byte[(int) length];
+            new DataInputStream(content).readFully(bytes);
+            return bytes;
+        }
     }
 
     private static Optional<String> levelOf(ClassicHttpResponse reply) {

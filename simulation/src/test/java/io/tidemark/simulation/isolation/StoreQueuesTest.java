@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -206,6 +208,33 @@ class StoreQueuesTest {
         watch(15);
         assertThat(watch(10).readsPerSecond).isGreaterThan(390);
         assertThat(limits.least()).isBetween(10, 30);
+    }
+
+    @Test
+    void oneStoreAmongManyDoesNotGetAllOfAWorkersRequests() {
+        AtomicInteger inFlight = new AtomicInteger();
+        ObjectStore many = new ForwardingStore(new MemoryStore()) {
+            @Override
+            public Capabilities capabilitiesOf(String location) {
+                return Capabilities.selfHosted(location);
+            }
+
+            @Override
+            public byte[] get(String location) {
+                inFlight.addAndGet(location.equals("slow") ? 1 : 0);
+                process.sleep(Duration.ofSeconds(location.equals("slow") ? 9 : 0));
+                return new byte[0];
+            }
+        };
+        ObjectStore limited =
+                new LimitedStore(many, process, new WorkerLimits(process, many, 8), Lane.BUILD, () -> false);
+        var unused = process.launch(() -> {
+            IntStream.range(0, 99).forEach(store -> limited.get("store-" + store));
+            IntStream.range(0, 400).forEach(_ -> process.launch(() -> limited.get("slow")));
+        });
+        watch(1);
+
+        assertThat(inFlight).hasValue(8);
     }
 
     @Test
