@@ -27,7 +27,7 @@ final class LossMutations {
                     "witness-first",
                     "A log has a witness before its first slot",
                     "Leave that to the slot's own",
-                    new Edit("TableLog", "nearWitness.note(0);", "")),
+                    new Edit("TableLog", "before.add(() -> nearWitness.note(0));", "")),
             new Mutation(
                     "second-witness",
                     "A separate log store has a witness of its own, which commits wait for",
@@ -88,7 +88,7 @@ final class LossMutations {
                             "After a gap, the sequencer checks that no checkpoint has passed its slot",
                             "Lose no fence, and don't look behind the slot; go by the boundaries alone",
                             new Edit("NumberedWriter", "log.latestCheckpointSlot() < slot", "true"))
-                    .after(NO_LOOK_BEHIND_THE_SLOT, new Edit("Losses", ", this::loseFence", "")),
+                    .after(NO_LOOK_BEHIND_THE_SLOT, new Edit("Losses", "this::loseFence", "this::losePage")),
             new Mutation(
                     "lost-fence",
                     "After a gap, the sequencer checks that the log had not reached its slot",

@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Under {@code --trust-clocks}, reads learn the log's end from other nodes. */
@@ -283,18 +284,14 @@ class PanelTest {
         });
     }
 
-    @Test
-    void aCommitThatWasReadFromItsCopyAloneStaysOnEveryServer() {
-        tell(3, story -> {
+    @ParameterizedTest
+    @EnumSource
+    void aCommitThatWasReadFromItsCopyAloneStaysOnEveryServer(Story.Log log) {
+        tell(3, log::in, story -> {
             Machine sequencer = story.cluster.sequencer();
             Machine cutOff = followerIn(story);
             Write write = story.request(story.upload(story.spec(), row(1, "new")));
-            story.cluster
-                    .faults()
-                    .refuse(
-                            call -> call.writes() && call.subject().contains("/slots/"),
-                            _ -> ErrorCode.UNAVAILABLE.error("Away"),
-                            FAULT);
+            story.cluster.faults().refuse(Story.PUT_OF_A_SLOT, _ -> ErrorCode.UNAVAILABLE.error("Away"), FAULT);
             story.meanwhile(writer -> writer.through(sequencer).commit(write));
             story.await(
                     "the copy",
@@ -311,14 +308,14 @@ class PanelTest {
     @ParameterizedTest
     @CsvSource({"false, true", "true, true", "false, false", "true, false"})
     void aReadThatIsPausedBeforeItsLookForACopyDoesNotGoBack(boolean trimmed, boolean lists) {
-        tell(3, story -> {
+        tell(3, Story.Log.NUMBERED::in, story -> {
             Machine sequencer = story.cluster.sequencer();
             List<Machine> others = story.cluster.servers().stream()
                     .filter(server -> !server.equals(sequencer))
                     .toList();
             Machine late = others.getLast();
             Write write = story.request(story.upload(story.spec(), row(1, "new")));
-            Hold put = story.hold(call -> call.writes() && call.subject().contains("/slots/"));
+            Hold put = story.hold(Story.PUT_OF_A_SLOT);
             story.meanwhile(writer -> writer.through(sequencer).commit(write));
             story.await(
                     "the copy",

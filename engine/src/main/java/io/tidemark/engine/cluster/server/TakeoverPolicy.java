@@ -38,11 +38,12 @@ final class TakeoverPolicy {
     private static final Logger LOG = LoggerFactory.getLogger(TakeoverPolicy.class);
 
     private static final Duration SILENCE = Duration.ofMillis(1250);
-    /**
-     * A sequencer that misses pings but still writes is most likely busy, and a takeover would only add to the load. No
-     * silence is borne for longer, which leaves time to ask it to pause and for the fence within the promised 8 s.
-     */
-    private static final Duration SILENCE_WHILE_WRITING = Duration.ofMillis(5300);
+
+    /** A sequencer that misses pings but still writes is most likely busy, so it gets this much more to reply, however late. */
+    private static final Duration GRACE_WHILE_WRITING = Duration.ofMillis(750);
+
+    /** No silence is borne for longer. That of a numbered log's sequencer always is, since it must be asked to pause. */
+    private static final Duration LONGEST_SILENCE = Duration.ofMillis(5300);
 
     /** A log that has not grown for this long has stopped. */
     private static final Duration STILL_LOG = Duration.ofMillis(800);
@@ -51,6 +52,8 @@ final class TakeoverPolicy {
     private static final Duration LONGEST_SUCCESSION = Duration.ofSeconds(2);
     /** Far too short for a takeover, but a read that can do without the sequencer waits no longer for it. */
     private static final Duration SLOW_REPLY = Duration.ofMillis(300);
+
+    private static final Duration LONGEST_LEAVING = Duration.ofSeconds(1);
     /** A single miss may be this server's own pause. */
     private static final int MISSES = 2;
 
@@ -149,8 +152,11 @@ final class TakeoverPolicy {
 
     /** Says in the log that the table has no sequencer, so that the next need not wait for this one's silence. */
     void handOver() {
+        leadership()
+                .ifPresent(own ->
+                        host.node().scheduler().awaitDone(own.term().sequencer().leave(), LONGEST_LEAVING));
         resign();
-        // The last batch may still be on its way to the same slot.
+        // That record may have failed, or still be on its way.
         for (int tries = 0; tries < HAND_OVER_TRIES && ownEpoch >= 0 && namesThisTerm(timeline.known()); tries++) {
             host.lifetime().attempt("Handing over a table", () -> {
                 Head end = timeline.freshAndWhole();
@@ -287,25 +293,36 @@ final class TakeoverPolicy {
                 && host.candidacy().stands();
     }
 
-    /** Waits for as long as shows that a log has stopped. Once its sequencer's time is up, asks that to pause, and returns true. */
+    /** Waits for as long as shows that a log has stopped. Once its sequencer's time is up, returns true. */
     private boolean letTheLogStop(Leader leader) {
         Scheduler scheduler = host.node().scheduler();
         boolean growing = scheduler.since(grewNanos).compareTo(LONGEST_SUCCESSION) < 0;
         Duration wait = Collections.min(List.of(
                 STILL_LOG.minus(scheduler.since(grewNanos)),
-                SILENCE_WHILE_WRITING.minus(scheduler.since(repliedNanos))));
+                silenceWhileWriting().minus(scheduler.since(repliedNanos))));
         if (wait.isPositive()) {
             scheduler.sleep(wait);
         }
         boolean asks = growing && !mayBeBusy() && host.candidacy().stands();
-        if (asks) {
+        if (asks && !timeline.known().byTerms()) {
             timeline.log().numbered().askToPause(scheduler, leader.epoch());
         }
         return asks;
     }
 
     private boolean mayBeBusy() {
-        return host.node().scheduler().since(repliedNanos).compareTo(SILENCE_WHILE_WRITING) < 0;
+        return host.node().scheduler().since(repliedNanos).compareTo(silenceWhileWriting()) < 0;
+    }
+
+    private Duration silenceWhileWriting() {
+        return timeline.known().byTerms()
+                ? Collections.min(List.of(silence().plus(GRACE_WHILE_WRITING), LONGEST_SILENCE))
+                : LONGEST_SILENCE;
+    }
+
+    private synchronized Duration silence() {
+        return Collections.min(
+                List.of(SILENCE.multipliedBy(1L << Math.min(unansweredTakeovers, MOST_DOUBLINGS)), LONGEST_SILENCE));
     }
 
     private boolean leadsAs(Leader leader) {
@@ -336,19 +353,15 @@ final class TakeoverPolicy {
 
     private synchronized boolean isOffered() {
         return offeredNanos instanceof Long nanos
-                && host.node().scheduler().since(nanos).compareTo(SILENCE_WHILE_WRITING) < 0;
+                && host.node().scheduler().since(nanos).compareTo(LONGEST_SILENCE) < 0;
     }
 
     private synchronized boolean isOutOfPatience(Duration delay) {
-        Duration patience = isOffered()
-                ? Duration.ZERO
-                : Collections.min(List.of(
-                        SILENCE.multipliedBy(1L << Math.min(unansweredTakeovers, MOST_DOUBLINGS)),
-                        SILENCE_WHILE_WRITING));
+        Duration patience = isOffered() ? Duration.ZERO : silence();
         return misses >= MISSES && host.node().scheduler().since(heardNanos).compareTo(patience.plus(delay)) >= 0;
     }
 
-    /** A sequencer that still writes wins most races for the next slot. */
+    /** A rival may have been lost on its way, and in a numbered log a sequencer that still writes wins most races. */
     private Sequencer fence(Head first) {
         Head end = first;
         for (int tries = 1; ; tries++) {

@@ -79,9 +79,17 @@ class StepDownPolicyTest {
                 throw ErrorCode.UNAVAILABLE.error("No space left");
             }
             if (kind == RequestKind.PUT_IF_ABSENT) {
-                scheduler.sleep(losesNextLogPut.getAndSet(false) ? Duration.ofDays(1) : logPutTime);
+                scheduler.sleep(logPutTime);
             }
             return request.get();
+        }
+
+        @Override
+        public void put(String location, byte[] bytes) {
+            if (location.startsWith("log/")) {
+                scheduler.sleep(losesNextLogPut.getAndSet(false) ? Duration.ofDays(1) : logPutTime);
+            }
+            super.put(location, bytes);
         }
     }
 
