@@ -84,7 +84,12 @@ class BusyIndexTest {
             assertTagged(story, 1);
             story.write(Story.row(1, "b"));
             assertTagged(story, 2);
-            assertThat(reads).as("and of the vector").hasSize(2);
+            // The loader may also meet the state in which the log was merged and not yet folded.
+            assertThat(reads).extracting(Call::subject).doesNotHaveDuplicates().hasSizeBetween(2, 3);
+            assertThat(reads)
+                    .as("its read of the vector")
+                    .filteredOn(read -> read.subject().endsWith(".vectors"))
+                    .hasSize(1);
             held.forEach(Hold::release);
         });
     }

@@ -174,7 +174,8 @@ class IdleTablesTest {
         for (long looks : List.of(looksUntilRest - 1, looksUntilRest)) {
             IdleTablesTest replay = new IdleTablesTest();
             replay.tell(() -> {
-                replay.followOneUntil(() -> replay.source.looks() >= looks);
+                // It reads the log as the rehearsal did, or the two would throw different dice.
+                replay.followOneUntil(() -> replay.firstRests() || replay.source.looks() >= looks);
                 assertThat(replay.firstRests()).isFalse();
                 replay.writer.appendForNow();
                 replay.user.sleep(Duration.ofSeconds(2));
