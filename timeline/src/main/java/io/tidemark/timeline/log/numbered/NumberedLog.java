@@ -23,6 +23,7 @@ import io.tidemark.timeline.log.SlotWriter;
 import io.tidemark.timeline.log.StoredForm;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Witness;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -223,7 +224,8 @@ public final class NumberedLog {
 
     Optional<byte[]> stored(long slot) {
         try {
-            return Optional.of(store.get(slot(slot)));
+            // Early builds of level 6 left a claim in the place of some trimmed slots.
+            return Optional.of(store.get(slot(slot))).filter(bytes -> !Arrays.equals(bytes, SlotCopies.CLAIM));
         } catch (MissingObjectException absent) {
             return Optional.empty();
         }
