@@ -42,7 +42,7 @@ public record HealthRoute(StoreHealth stores, Supplier<Optional<String>> unfitne
                 .findFirst()
                 .or(() -> troubles.stream()
                         .filter(StoreTrouble::outlastsCommits)
-                        .map(trouble -> trouble.problem() + ", so commits run out of time.")
+                        .map(trouble -> trouble.problem() + ", which is too slow for commits to end in time.")
                         .findFirst())
                 .or(unfitness);
         if (problem.isPresent()) {

@@ -13,8 +13,8 @@ import java.time.Duration;
  */
 public record StoreTrouble(
         int store, String problem, boolean failing, boolean vital, boolean ofLogPuts, Duration usual) {
-    /** A commit has about 15 s, for up to five requests in turn and the wait for the slot before its own. */
-    private static final Duration SLOWEST_FOR_A_COMMIT = Duration.ofSeconds(2);
+    /** A commit has about 15 s, for four requests in turn and the two of the slot before its own. */
+    private static final Duration SLOWEST_FOR_A_COMMIT = Duration.ofMillis(2500);
 
     public boolean outlastsCommits() {
         return vital && usual.compareTo(SLOWEST_FOR_A_COMMIT) >= 0;

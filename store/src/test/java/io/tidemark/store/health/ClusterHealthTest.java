@@ -130,16 +130,16 @@ class ClusterHealthTest {
     }
 
     @Test
-    void aVitalStoreOutlastsCommitsFromTwoSecondsOnAndUntilItIsQuicker() {
+    void aVitalStoreOutlastsCommitsUntilItIsQuicker() {
         stores.forEach(store -> store.millis = 1500);
         write(0, 100);
         assertThat(health.troubles()).singleElement().matches(trouble -> !trouble.outlastsCommits());
 
-        stores.forEach(store -> store.millis = 2500);
+        stores.forEach(store -> store.millis = 3000);
         write(0, 3);
         write(1, 5);
         assertThat(health.troubles()).extracting(StoreTrouble::outlastsCommits).containsExactly(true, false);
-        assertThat(health.troubles().get(0).problem()).contains("2499 ms");
+        assertThat(health.troubles().get(0).problem()).contains("2999 ms");
 
         stores.get(0).millis = 1200;
         write(0, 3);
@@ -148,7 +148,7 @@ class ClusterHealthTest {
 
     @Test
     void soDoesOneThatIsSlowOnlyToListTheTopOfALog() {
-        stores.get(0).millis = 2500;
+        stores.get(0).millis = 3000;
         IntStream.range(0, 5).forEach(i -> watched.get(0).list("log/t/", 1000));
         assertThat(health.troubles()).isEmpty();
 
