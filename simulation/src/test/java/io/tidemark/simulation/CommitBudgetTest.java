@@ -122,22 +122,33 @@ class CommitBudgetTest {
         });
     }
 
-    /** The sequencer reads the footer again, and the other server has to find the log's end. */
+    /** It has to find the log's end, and the sequencer reads the footer again. */
     @Test
-    void throughAnotherServerANamedFileAlsoCostsAFreshReadAndItsFooter() {
+    void throughAnotherServerANamedFileCostsOneMore() {
         onATable(sequencer -> {
             writeWideFile(sequencer.table("t"), FILE);
             Turns.Node other = turns.startServer();
-            Server server = other.server();
-            turns.on(other.context(), () -> server.table("t"));
+            turns.on(other.context(), () -> other.server().table("t"));
 
-            turns.count(() -> turns.on(other.context(), () -> {
-                        TableState table = server.table("t");
-                        return new NewPartitions(other.context(), server, policy)
-                                .commit(table, OF_THE_FILE, checked -> server.execute(table, checked));
-                    }))
-                    .assertAtMost(freshRead + slot + 4);
+            turns.count(() -> turns.on(other.context(), () -> commitAfterAFreshRead(other)))
+                    .assertAtMost(freshRead + slot + 3);
         });
+    }
+
+    @Test
+    void aSequencerThatIsNotToldWhatItsClientSawFindsTheLogsEndBesideTheFooter() {
+        onATable(server -> {
+            writeWideFile(server.table("t"), FILE);
+
+            turns.count(() -> commitAfterAFreshRead(new Turns.Node(node, server)))
+                    .assertAtMost(freshRead + slot + 2);
+        });
+    }
+
+    private NewPartitions.Taken commitAfterAFreshRead(Turns.Node on) {
+        NewPartitions partitions = new NewPartitions(on.context(), on.server(), policy).readingAhead(OF_THE_FILE);
+        TableState table = on.server().table("t");
+        return partitions.commit(table, OF_THE_FILE, checked -> on.server().execute(table, checked));
     }
 
     /** Unless it is an upsert, it also reads the footer and the keys of the table's one file. */

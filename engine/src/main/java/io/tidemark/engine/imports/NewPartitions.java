@@ -19,6 +19,7 @@ import io.tidemark.engine.commit.SharedInspection;
 import io.tidemark.engine.imports.FirstImportKeys.Duplicate;
 import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.EarlyFooters;
 import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TakeIn;
@@ -66,6 +67,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
     private static final int PARALLEL_READS = 32;
     private static final int PARALLEL_FAR_READS = 256;
     private static final int MOST_FILES_CHECKED_TWICE = 64;
+    private static final int MOST_FILES_READ_AHEAD = 8;
     private static final int FILES_ASKED_FOR_A_UNIT = 32;
     private static final Duration LONGEST_WAIT_FOR_A_SEQUENCER = Duration.ofSeconds(2);
     private static final Duration PAUSE = Duration.ofMillis(50);
@@ -181,6 +183,20 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 throw e;
             }
             return Optional.empty();
+        }
+    }
+
+    /** For one commit, whose footers are then read beside the fresh read of its table. */
+    public NewPartitions readingAhead(Commit commit) {
+        if (commit.files().size() > MOST_FILES_READ_AHEAD) {
+            return this;
+        }
+        try {
+            List<String> files = commit.files().stream().map(policy::check).toList();
+            ObjectStore store = new EarlyFooters(context.store(), context.scheduler(), files);
+            return new NewPartitions(context.with(context.scheduler(), store), server, policy);
+        } catch (TidemarkException refusedLater) {
+            return this;
         }
     }
 

@@ -172,13 +172,14 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
                     Paths.table(exchange), new ReportedCommit(commit), new PartsCaller(server, exchange, commit));
             return new NewPartitions.Taken(report, false);
         }
+        NewPartitions partitions = partitions(exchange).readingAhead(commit);
         // The name is looked up once, so that the table which lets the files in is the one that gets them.
         Target target = Target.of(server, exchange);
         // Resolving the files may already alter the table.
         target.caller().checkWaiting();
         server.refuseLateCopy(target.table(), commit.requestId());
         new LateCopies(server, target.table()).checkCommitOfFiles(commit);
-        return commitTo(exchange, target, commit);
+        return commitTo(partitions, target, commit);
     }
 
     private NewPartitions.Taken commitAsSeen(Exchange exchange, Commit commit) {
@@ -187,11 +188,12 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
                         target,
                         commit,
                         () -> partitions(exchange).commitInOwnTerm(target.table(), commit, target::execute)))
-                .orElseGet(() -> commitTo(exchange, Target.of(server, exchange), commit));
+                .orElseGet(
+                        () -> commitTo(partitions(exchange).readingAhead(commit), Target.of(server, exchange), commit));
     }
 
-    private NewPartitions.Taken commitTo(Exchange exchange, Target target, Commit commit) {
-        return writing(target, commit, () -> partitions(exchange).commit(target.table(), commit, target::execute));
+    private NewPartitions.Taken commitTo(NewPartitions partitions, Target target, Commit commit) {
+        return writing(target, commit, () -> partitions.commit(target.table(), commit, target::execute));
     }
 
     private <T> T writing(Target target, Commit commit, Supplier<T> write) {

@@ -41,7 +41,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The route adds no round trip to those that {@code CommitBudgetTest} counts. */
 class CommitRouteTest {
@@ -78,8 +79,9 @@ class CommitRouteTest {
         }
     };
 
-    @Test
-    void theFirstRequestThatASequencerWaitsForIsForTheNamedFile() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"Tidemark-Seen", "Another-Header"})
+    void theFirstRequestThatASequencerWaitsForIsForTheNamedFile(String header) throws Exception {
         try (SystemScheduler scheduler = new SystemScheduler();
                 Spool spool = new Spool(Optional.empty());
                 HttpClient client = HttpClient.newHttpClient();
@@ -113,7 +115,7 @@ class CommitRouteTest {
                 HttpRequest commit = HttpRequest.newBuilder(
                                 URI.create("http://127.0.0.1:" + http.port() + "/v1/tables/t/commits"))
                         .header("Content-Type", "application/json")
-                        .header("Tidemark-Seen", seen.id() + ":" + seen.instant())
+                        .header(header, seen.id() + ":" + seen.instant())
                         .timeout(Duration.ofMinutes(2))
                         .POST(HttpRequest.BodyPublishers.ofString(body))
                         .build();
