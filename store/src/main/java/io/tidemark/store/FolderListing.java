@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One walk, in name order, over the files below a folder. */
 final class FolderListing {
@@ -26,15 +27,32 @@ final class FolderListing {
         }
     }
 
+    /** @param cutAfter the last name that was kept, if the folder has later ones */
+    private record Entries(Queue<Entry> inOrder, @Nullable String cutAfter) {
+        boolean mayLackTheNext() {
+            Entry next = inOrder.peek();
+            return cutAfter != null && (next == null || next.location().compareTo(cutAfter) > 0);
+        }
+    }
+
+    private static final Comparator<Entry> BY_NAME = Comparator.comparing(Entry::location);
+    private static final int LEAST_ROOM = 1024;
+
     private final DurableFolders folders;
     private final String top;
     private final String after;
     private final int limit;
     private final Set<String> seen;
     private final List<ObjectInfo> found = new ArrayList<>();
-    private boolean missedOne;
 
-    private FolderListing(DurableFolders folders, String top, String after, int limit, Set<String> seen) {
+    /** How many of a folder's first entries are kept. A long folder would fill the heap for a listing of a few. */
+    private final long room;
+
+    private boolean missedOne;
+    private boolean lackedRoom;
+
+    private FolderListing(DurableFolders folders, String top, String after, int limit, Set<String> seen, long room) {
+        this.room = room;
         this.top = top;
         this.after = after;
         this.folders = folders;
@@ -42,15 +60,30 @@ final class FolderListing {
         this.seen = seen;
     }
 
-    /** An object that goes during a walk may have a successor that came too late for it, so another looks for new names. */
+    /** With too little room it begins again, since two reads of a folder could miss both an object and its successor. */
     static List<ObjectInfo> of(DurableFolders folders, Path folder, String location, String after, int limit)
+            throws IOException {
+        for (long room = Math.max(LEAST_ROOM, 2L * limit); ; room *= 8) {
+            List<ObjectInfo> listed = within(room, folders, folder, location, after, limit);
+            if (listed != null) {
+                return listed;
+            }
+        }
+    }
+
+    /** An object that goes during a walk may have a successor that came too late for it, so another looks for new names. */
+    private static @Nullable List<ObjectInfo> within(
+            long room, DurableFolders folders, Path folder, String location, String after, int limit)
             throws IOException {
         Set<String> seen = new HashSet<>();
         List<ObjectInfo> all = new ArrayList<>();
         FolderListing listing;
         do {
-            listing = new FolderListing(folders, location, after, limit, seen);
+            listing = new FolderListing(folders, location, after, limit, seen, room);
             all.addAll(listing.walk(folder, location));
+            if (listing.lackedRoom) {
+                return null;
+            }
         } while (listing.missedOne);
         return all.stream()
                 .sorted(Comparator.comparing(ObjectInfo::location))
@@ -61,8 +94,13 @@ final class FolderListing {
     private List<ObjectInfo> walk(Path folder, String location) throws IOException {
         boolean own = !Locations.isUri(location);
         boolean durable = true;
-        Queue<Entry> entries = entries(folder, location, own);
-        while (found.size() < limit && !entries.isEmpty()) {
+        Entries first = entries(folder, location, own);
+        Queue<Entry> entries = first.inOrder();
+        while (found.size() < limit) {
+            lackedRoom |= first.mayLackTheNext();
+            if (lackedRoom || entries.isEmpty()) {
+                break;
+            }
             Entry entry = entries.remove();
             if (!entry.known() && Files.isDirectory(entry.path())) {
                 // The slash can only move it back in the order.
@@ -102,8 +140,9 @@ final class FolderListing {
         return Files.isSymbolicLink(path) && !path.getFileName().toString().startsWith(".");
     }
 
-    private Queue<Entry> entries(Path folder, String location, boolean own) throws IOException {
+    private Entries entries(Path folder, String location, boolean own) throws IOException {
         List<Entry> entries = new ArrayList<>();
+        String cutAfter = null;
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(folder)) {
             for (Path path : paths) {
                 String name = path.getFileName().toString();
@@ -115,17 +154,23 @@ final class FolderListing {
                 } else if (mayFollow(location + name + "/")) {
                     entries.add(new Entry(path, location + name, false));
                 }
+                if (entries.size() == 2 * room) {
+                    entries.sort(BY_NAME);
+                    entries.subList((int) room, entries.size()).clear();
+                    cutAfter = entries.get(entries.size() - 1).location();
+                }
             }
         } catch (NoSuchFileException | NotDirectoryException e) {
             // Unless it is the top, it was there a moment ago.
             missedOne |= own && !location.equals(top) && seen.add(location);
             entries.clear();
+            cutAfter = null;
         } catch (DirectoryIteratorException e) {
             throw new IOException(e);
         }
-        Queue<Entry> inOrder = new PriorityQueue<>(Math.max(1, entries.size()), Comparator.comparing(Entry::location));
+        Queue<Entry> inOrder = new PriorityQueue<>(Math.max(1, entries.size()), BY_NAME);
         inOrder.addAll(entries);
-        return inOrder;
+        return new Entries(inOrder, cutAfter);
     }
 
     /** False if neither a file nor a folder of that name can have anything for this listing. */
