@@ -10,4 +10,4 @@
 
 **Tests.** `FolderListingTest`, which lists 10 of 40,000 files in a heap of 20 MiB.
 
-**What is left.** With that fix, the server of 112 MiB died in the deletion again. Its heap then had two encodings of a checkpoint, 27 MB together, during `CheckpointParts.writeIfLarge`, and the state named 98,800 objects of keys. A checkpoint is encoded whole before it is cut into parts, and no account of memory has it. That is not fixed.
+With that fix the server died again, [of a checkpoint](a-checkpoint-held-a-part-four-times.md).

@@ -1,6 +1,7 @@
 package io.tidemark.timeline.log;
 
-import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.RecyclingBufferPool;
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
@@ -10,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes values as Smile, cut into compressed objects of bounded size, and reads them back a part at a time.
@@ -33,21 +36,29 @@ record CheckpointParts(ObjectStore store, UnaryOperator<String> locations, int p
     /** Returns the names of the parts, which all begin with {@code prefix}, and adds up their bytes. */
     List<String> write(Object value, String prefix, LongConsumer written) {
         Cutter cutter = new Cutter(prefix, written);
-        cutter.take(value);
-        cutter.endPart();
-        return cutter.names;
+        try {
+            cutter.take(value);
+            cutter.endPart();
+            return cutter.names;
+        } finally {
+            cutter.endFrame();
+        }
     }
 
     /** As {@link #write}, but a value that fits one part is not stored, and gives no names. */
     List<String> writeIfLarge(Object value, String prefix, LongConsumer written, Consumer<byte[]> frameIfSmall) {
         Cutter cutter = new Cutter(prefix, written);
-        cutter.take(value);
-        if (cutter.names.isEmpty()) {
-            frameIfSmall.accept(cutter.frame());
-        } else {
-            cutter.endPart();
+        try {
+            cutter.take(value);
+            if (cutter.names.isEmpty()) {
+                frameIfSmall.accept(cutter.frame());
+            } else {
+                cutter.endPart();
+            }
+            return cutter.names;
+        } finally {
+            cutter.endFrame();
         }
-        return cutter.names;
     }
 
     /** The log is trimmed on the strength of a checkpoint, so a reply to its put is not enough. */
@@ -102,11 +113,14 @@ record CheckpointParts(ObjectStore store, UnaryOperator<String> locations, int p
         return HexFormat.of().formatHex(sealed, sealed.length - Integer.BYTES, sealed.length);
     }
 
+    /** It compresses as it goes, since a plain part and its copies would take four times its size. */
     private final class Cutter extends OutputStream {
         final List<String> names = new ArrayList<>();
-        private final ByteArrayOutputStream plain = new ByteArrayOutputStream();
+        private final ByteArrayOutputStream compressed = new ByteArrayOutputStream();
         private final String prefix;
         private final LongConsumer written;
+        private @Nullable OutputStream compressor;
+        private long plainBytes;
 
         Cutter(String prefix, LongConsumer written) {
             this.prefix = prefix;
@@ -118,20 +132,35 @@ record CheckpointParts(ObjectStore store, UnaryOperator<String> locations, int p
         }
 
         @Override
-        public void write(int value) {
+        public void write(int value) throws IOException {
             write(new byte[] {(byte) value}, 0, 1);
         }
 
         @Override
-        public void write(byte[] bytes, int offset, int length) {
-            if (plain.size() >= partBytes) {
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            if (plainBytes >= partBytes) {
                 endPart();
             }
-            plain.write(bytes, offset, length);
+            if (compressor == null) {
+                compressor = new ZstdOutputStreamNoFinalizer(
+                        compressed, RecyclingBufferPool.INSTANCE, StoredForm.COMPRESSION_LEVEL);
+            }
+            compressor.write(bytes, offset, length);
+            plainBytes += length;
         }
 
         byte[] frame() {
-            return Zstd.compress(plain.toByteArray(), StoredForm.COMPRESSION_LEVEL);
+            endFrame();
+            return compressed.toByteArray();
+        }
+
+        /** It frees the compressor's native memory. */
+        void endFrame() {
+            try (OutputStream _ = compressor) {
+                compressor = null;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
 
         void endPart() {
@@ -139,7 +168,8 @@ record CheckpointParts(ObjectStore store, UnaryOperator<String> locations, int p
             names.add(prefix + "-" + names.size() + "-" + checksumOf(sealed));
             putWhole(store, locations.apply(names.getLast()), sealed);
             written.accept(sealed.length);
-            plain.reset();
+            compressed.reset();
+            plainBytes = 0;
         }
     }
 

@@ -3,6 +3,7 @@ package io.tidemark.timeline.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.MissingObjectException;
@@ -14,7 +15,9 @@ import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.state.TableState;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
@@ -40,6 +43,19 @@ class CheckpointFormTest {
         assertThat(bytes[4]).isEqualTo(version);
         assertThat(parts().isEmpty()).isEqualTo(version == 3);
         assertThat(Smile.write(decode(bytes))).isEqualTo(Smile.write(head(10)));
+    }
+
+    @Test
+    void aPartIsNeverHeldUncompressed() {
+        List<byte[]> value = Collections.nCopies(8_000, new byte[1_000]);
+        CheckpointParts parts = new CheckpointParts(store, "parts/"::concat, 16 << 20);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        parts.write(value, "warm", _ -> {});
+        long before = threads.getCurrentThreadAllocatedBytes();
+
+        assertThat(parts.write(value, "head", _ -> {})).hasSize(1);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(2_000_000);
     }
 
     /** Receipts are in no slice. Smile is written 8,000 bytes at a time. */
