@@ -71,6 +71,12 @@ final class CustomerCommand implements Callable<Integer> {
     @Option(names = "--no-verify", description = "Check the answers, but do not compare the indexes with a scan.")
     boolean noVerify;
 
+    @Option(names = "--covered", description = "Build covering indexes, and ask only for their columns.")
+    boolean covered;
+
+    @Option(names = "--no-worker", description = "Kill all workers for the time of the lookups.")
+    boolean noWorker;
+
     @Option(names = "--way", split = ",", description = "follow or import. Default: both.")
     List<Way> ways = List.of(Way.values());
 
@@ -169,7 +175,8 @@ final class CustomerCommand implements Callable<Integer> {
                 Duration.ofSeconds(lookupSeconds),
                 Duration.ofSeconds(mostIngestSeconds));
         try (Rig rig = new Rig(rigOptions, console, s3);
-                CustomerJob job = new CustomerJob(rig, s3, shares, lake, workload, times)) {
+                CustomerJob job = new CustomerJob(
+                        rig, s3, shares, lake, workload, times, new CustomerJob.Reads(covered, noWorker))) {
             int reads = prefixReads != null ? prefixReads : ImitatedS3.READS_PER_PREFIX * rig.cores() / CUSTOMER_CORES;
             // What writers add is read in proportion to their commits, and not to the cluster's size.
             int laterReads = Math.max(

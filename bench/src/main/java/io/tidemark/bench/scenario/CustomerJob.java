@@ -38,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The main job on the customer's table, once, on a fresh cluster: the take-in, both builds, lookups, and every check. */
 public final class CustomerJob implements AutoCloseable {
-    private static final List<IndexKind> BOTH = List.of(IndexKind.KEY, IndexKind.POSTCODE);
     private static final Duration PATIENCE = Duration.ofMinutes(15);
     /** A read waits no longer than this for a follower. */
     private static final Duration LONGEST_CATCH_UP = Duration.ofSeconds(10);
@@ -70,6 +69,12 @@ public final class CustomerJob implements AutoCloseable {
             Duration headStart,
             Duration lookups,
             Duration mostIngest) {}
+
+    /**
+     * @param covered the indexes include the columns that lookups ask for
+     * @param withNoWorker all are killed when the indexes are ready, and come back when the lookups end
+     */
+    public record Reads(boolean covered, boolean withNoWorker) {}
 
     /**
      * @param retried how often the client gave up, so that its writer had to call again
@@ -185,12 +190,21 @@ public final class CustomerJob implements AutoCloseable {
     private final Lake lake;
     private final Workload workload;
     private final Times times;
+    private final Reads reads;
+
+    /** The index on the key, and the one on the postcode. */
+    private final List<IndexKind> both;
+
     private final Trial.Settings settings;
     private final CompletableFuture<Boolean> stopping = new CompletableFuture<>();
     private final Deque<Runnable> writers = new ArrayDeque<>();
     private @Nullable SourceTable source;
 
-    public CustomerJob(Rig rig, ImitatedS3 s3, Shares shares, Lake lake, Workload workload, Times times) {
+    public CustomerJob(Rig rig, ImitatedS3 s3, Shares shares, Lake lake, Workload workload, Times times, Reads reads) {
+        this.reads = reads;
+        this.both = reads.covered()
+                ? List.of(IndexKind.COVERING_KEY, IndexKind.COVERING_POSTCODE)
+                : List.of(IndexKind.KEY, IndexKind.POSTCODE);
         this.shares = shares;
         this.rig = rig;
         this.scheduler = rig.scheduler();
@@ -211,7 +225,7 @@ public final class CustomerJob implements AutoCloseable {
         Step takenIn = meter.read();
         CustomerMeter buildMeter = new CustomerMeter(rig, s3, shares, lake);
         IndexBuild.Result built =
-                (takeInPlansIndexes(way) ? new IndexBuild(trial, BOTH) : new IndexBuild(trial, BOTH, 0)).awaitReady();
+                (takeInPlansIndexes(way) ? new IndexBuild(trial, both) : new IndexBuild(trial, both, 0)).awaitReady();
         Step builds = buildMeter.read();
         Step job = meter.read();
         Window duringJob = Window.since(start);
@@ -219,17 +233,24 @@ public final class CustomerJob implements AutoCloseable {
         rig.console().say("%s", Result.describe("both", job));
 
         double lag = trial.get("").at("/follows/lag_seconds").asDouble();
+        List<String> away = reads.withNoWorker() ? rig.faults().workers() : List.of();
+        if (!away.isEmpty()) {
+            rig.faults().kill(away);
+        }
         CompletableFuture<Boolean> enough = new CompletableFuture<>();
         CompletableFuture<List<Asked>> asking =
-                scheduler.fork(() -> scheduler.map(BOTH, BOTH.size(), kind -> ask(trial, kind, enough)));
+                scheduler.fork(() -> scheduler.map(both, both.size(), kind -> ask(trial, kind, enough)));
         Window whenReady = trial.idle(times.lookups());
         enough.complete(true);
         stopWriters();
         rig.console().say("The writers have stopped");
         double catchUp = awaitFresh(trial);
         List<Asked> lookups = scheduler.await(asking);
-        trial.drain(BOTH);
-        List<JsonNode> verified = verify ? scheduler.map(BOTH, BOTH.size(), trial::verify) : List.of();
+        if (!away.isEmpty()) {
+            rig.faults().restart(away);
+        }
+        trial.drain(both);
+        List<JsonNode> verified = verify ? scheduler.map(both, both.size(), trial::verify) : List.of();
         Judge.Verdict verdict = trial.verdict(verified.stream()
                 .map(result -> result.required("rows").asLong())
                 .toList());
@@ -318,7 +339,7 @@ public final class CustomerJob implements AutoCloseable {
 
     private List<IndexDefinition> indexesOfTheTakeIn() {
         return rig.plansIndexesTogether()
-                ? BOTH.stream().map(kind -> kind.definition(workload.shape())).toList()
+                ? both.stream().map(kind -> kind.definition(workload.shape())).toList()
                 : List.of();
     }
 
@@ -362,7 +383,7 @@ public final class CustomerJob implements AutoCloseable {
         Window cold = Window.since(start);
         Runnable stop = lookups.start(
                 scheduler,
-                kind == IndexKind.KEY ? KEYS_PER_SECOND : POSTCODES_PER_SECOND,
+                kind == both.getFirst() ? KEYS_PER_SECOND : POSTCODES_PER_SECOND,
                 () -> trial.questions().next(kind),
                 trial.questions());
         scheduler.await(enough);
@@ -380,7 +401,7 @@ public final class CustomerJob implements AutoCloseable {
         long start = System.nanoTime();
         while (true) {
             try {
-                trial.lookups(IndexKind.KEY).ask(trial.questions().uniformKey(), OptionalLong.empty(), start);
+                trial.lookups(both.getFirst()).ask(trial.questions().uniformKey(), OptionalLong.empty(), start);
                 return Window.since(start).seconds();
             } catch (TidemarkException e) {
                 if (e.code() != ErrorCode.UNAVAILABLE || scheduler.since(start).compareTo(PATIENCE) > 0) {

@@ -17,7 +17,7 @@ public enum IndexKind {
     STATUS,
     /** The record key, with the postcode, the status and the time included. */
     COVERING_KEY,
-    /** With the status and the time included. */
+    /** With the shipment, the status and the time included. */
     COVERING_POSTCODE;
 
     public boolean covering() {
@@ -42,7 +42,8 @@ public enum IndexKind {
                 IndexDefinition.of(indexName(), KEY.definition(shape).columns().toArray(String[]::new))
                         .including(Rows.POSTCODE, Rows.STATUS, Rows.EVENT_TIME);
             case COVERING_POSTCODE ->
-                IndexDefinition.of(indexName(), Rows.POSTCODE).including(Rows.STATUS, Rows.EVENT_TIME);
+                IndexDefinition.of(indexName(), Rows.POSTCODE)
+                        .including(Rows.SHIPMENT_ID, Rows.STATUS, Rows.EVENT_TIME);
             case STATUS -> IndexDefinition.of(indexName(), Rows.STATUS);
         };
     }
