@@ -45,6 +45,9 @@ public enum HeapAccount {
     /** The unsettled keys of all tables. */
     TAILS(LASTING, 6),
 
+    /** The snapshots of all sources that reads have before the log does. */
+    UNRECORDED(LASTING, 2),
+
     /** It leaves room for the largest commit. */
     READS(LASTING, 11),
     /** The bodies of lookups and plans, which are held until the answer ends. */

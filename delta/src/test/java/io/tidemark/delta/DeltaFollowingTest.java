@@ -809,6 +809,7 @@ class DeltaFollowingTest {
         write("b", 0, 2);
         commit(byVectorFirst ? action("remove", "a", 1) : action("remove", "a"), action("add", "b"));
         assertThat(column("id")).containsExactly(0, 2);
+        server.source("t").catchUp();
         server.execute("t", new Clean(0L, true));
 
         List<Unerased.Holder> left =
@@ -1041,9 +1042,9 @@ class DeltaFollowingTest {
     }
 
     private List<Object> column(String name) {
-        server.source("t").catchUp();
         List<Object> values = new ArrayList<>();
-        try (Answer answer = server.reader("t").scan(ReadOptions.LATEST.withColumns(List.of(name)))) {
+        try (Answer answer =
+                server.reader("t").scan(ReadOptions.LATEST.upToSource().withColumns(List.of(name)))) {
             answer.forEachRemaining(row -> values.add(row[0]));
         }
         return values;

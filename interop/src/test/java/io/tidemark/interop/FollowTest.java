@@ -757,6 +757,8 @@ class FollowTest {
         long unmapped = current();
         addMigrated(8, "region=north");
         assertThat(lookUp("code", "c1", Read.latest())).isEmpty();
+        // Unlike a lookup, this has the second snapshot recorded. The last one that is recorded gets the new mapping.
+        assertThat(index("code").verify().exact()).isTrue();
         mapNames();
         assertThat(lookUp("code", "c1", Read.latest()))
                 .containsExactlyInAnyOrder(List.of("7", "c1", "north"), List.of("8", "c1", "north"));

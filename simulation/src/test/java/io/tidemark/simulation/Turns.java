@@ -138,6 +138,10 @@ public final class Turns {
         world.runUntil(user.launch(() -> script.accept(this)));
     }
 
+    public World world() {
+        return world;
+    }
+
     /** The scheduler of the script. */
     public SimulatedProcess user() {
         return user;

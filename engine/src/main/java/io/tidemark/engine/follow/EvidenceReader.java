@@ -5,7 +5,6 @@ import io.tidemark.core.HeapAccount;
 import io.tidemark.core.HeapGate;
 import io.tidemark.core.Origin;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.Storage;
 import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
@@ -20,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -29,9 +27,8 @@ import org.roaringbitmap.RoaringBitmap;
  * node's cache keeps the outcome, so its reads and its follower read each commit once.
  *
  * @param layout and {@code schema} are those of the source's head
- * @param onNewFile is told of each added data file as soon as its footer is read, with a store that has the bytes read so far
  */
-record EvidenceReader(NodeContext node, String layout, Schema schema, BiConsumer<Storage, ParquetSource> onNewFile) {
+record EvidenceReader(NodeContext node, String layout, Schema schema) {
     private static final int MOST_ENTRIES = 20_000;
     /** A key set that is being made, with its copy. */
     private static final long BYTES_PER_DELETED_KEY = 128;
@@ -52,10 +49,6 @@ record EvidenceReader(NodeContext node, String layout, Schema schema, BiConsumer
         TooLarge() {
             super(null, null, false, false);
         }
-    }
-
-    EvidenceReader(NodeContext node, String layout, Schema schema) {
-        this(node, layout, schema, (_, _) -> {});
     }
 
     /** Empty if the source cannot tell what changed, or if that is too much for one node's memory. */
@@ -103,9 +96,9 @@ record EvidenceReader(NodeContext node, String layout, Schema schema, BiConsumer
 
     private final class Reading {
         private final Difference difference;
-        private final NodeContext ofData = node.during(TakeIn.of(node.store()));
+
         private final NodeContext ofDeletes;
-        private final SourceReader data = readerOn(ofData);
+        private final SourceReader data;
         private final SourceReader deletes;
         private final Map<SourceFile.Key, ParquetSource> footers = new ConcurrentHashMap<>();
         private final Map<SourceFile.Key, Evidence.KeySet> keySets = new ConcurrentHashMap<>();
@@ -122,6 +115,7 @@ record EvidenceReader(NodeContext node, String layout, Schema schema, BiConsumer
                             .flatMap(List::stream)
                             .filter(file -> !file.holdsRows()));
             this.deletes = readerOn(ofDeletes);
+            this.data = readerOn(node.during(TakeIn.of(new SmallDataFiles(node.store(), difference.added()))));
         }
 
         Evidence of(List<SourceFile> files) {
@@ -131,9 +125,7 @@ record EvidenceReader(NodeContext node, String layout, Schema schema, BiConsumer
 
         private SourceFile read(SourceFile file) {
             if (file.holdsRows()) {
-                ParquetSource footer = data.inspect(file, schema);
-                footers.put(file.key(), footer);
-                onNewFile.accept(ofData, footer);
+                footers.put(file.key(), data.inspect(file, schema));
             } else if (file.deletesByPosition()) {
                 Map<String, RoaringBitmap> byName = deletes.positions(file);
                 spend(Evidence.bytesOf(byName));

@@ -560,7 +560,7 @@ public final class Follower {
             term.record(new SchemaFollowed(head.schema()));
         }
         note(notes);
-        new NestedIncludes(term, head).leaveOut();
+        new NestedIncludes(term.state(), head).leaveOut(term);
         if (following().position() == null && following().comparedAt() == 0) {
             // An earlier release has begun this table.
             mirror.spellings().learn(head);

@@ -75,9 +75,8 @@ final class Mirror {
     /** Follows each snapshot up to the current one. Those that cannot be read, or no longer, are passed over. */
     void reach(SourceHead head) {
         SourceSnapshot position = Objects.requireNonNull(position());
-        // What changed says nothing of files that have moved, or that are now read by other rules.
-        boolean stale = position.id() != SourceSnapshot.NO_ID
-                && (head.mayHaveDroppedFiles(position) || !(head.stillHas(position) && head.bindsAsAt(position)));
+
+        boolean stale = Continuity.isStale(position, head);
         List<Turn> pending = stale ? pendingFromPosition(head) : pendingAfter(head);
         if (stale || (outrun && !pending.isEmpty())) {
             resume(head, pending, Doubts.NONE);

@@ -11,6 +11,7 @@ import io.tidemark.timeline.change.IndexDropped;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -22,13 +23,20 @@ import java.util.stream.Stream;
  * A replaced table may keep an included field's id, and store something else in its place. No entry can carry that, so its index is
  * built without it.
  */
-record NestedIncludes(Term term, SourceHead head) {
-    void leaveOut() {
-        for (Index index : term.state().indexes().values()) {
-            if (index.maintained()
-                    && index.spec().included() instanceof Included included
-                    && included.carried().stream()
-                            .anyMatch(old -> flatIn(head.schema(), old).isEmpty() && isDisplaced(old))) {
+record NestedIncludes(TableState state, SourceHead head) {
+    boolean any() {
+        return state.indexes().values().stream().anyMatch(this::areIn);
+    }
+
+    private boolean areIn(Index index) {
+        return index.maintained()
+                && index.spec().carried().stream()
+                        .anyMatch(old -> flatIn(head.schema(), old).isEmpty() && isDisplaced(old));
+    }
+
+    void leaveOut(Term term) {
+        for (Index index : state.indexes().values()) {
+            if (areIn(index) && index.spec().included() instanceof Included included) {
                 IndexPlanned again = new IndexPlanned(
                         index.plan().requestId(),
                         index.name(),
@@ -50,7 +58,7 @@ record NestedIncludes(Term term, SourceHead head) {
     private boolean isDisplaced(Column old) {
         String path = old.name().toLowerCase(Locale.ROOT) + ".";
         Optional<List<Schema>> onTheWay = Optional.ofNullable(
-                        Objects.requireNonNull(term.state().following()).position())
+                        Objects.requireNonNull(state.following()).position())
                 .flatMap(head::schemasSince);
         return head.unreadableLately().stream().anyMatch(other -> path.startsWith(other.toLowerCase(Locale.ROOT) + "."))
                 || onTheWay.isEmpty()

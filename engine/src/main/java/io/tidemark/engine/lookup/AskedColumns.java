@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The columns that lookups ask for, and whether one index has them. Thousands of lookups name the same ones.
  *
- * @param decoder gives them and then the record key's, or is null if the index lacks some
+ * @param key the columns by which rows are deleted, if the index has them
+ * @param decoder gives the columns and then the key's, or is null if the index lacks some
  */
 record AskedColumns(
         Schema schema,
         IndexSpec index,
         List<Column> columns,
+        List<Column> key,
         @Nullable EntryDecoder decoder) {
     private static final int BYTES_PER_COLUMN = 128;
 
@@ -30,17 +32,23 @@ record AskedColumns(
 
     static AskedColumns of(TableState state, IndexSpec index, ReadOptions options, ReadCache cache) {
         Schema schema = state.schema();
+        List<Column> deleteKey = index.holds(state.deleteKey()) ? state.deleteKey() : List.of();
         Key key = new Key(state.paths(), index.id(), options.columns(), options.addresses());
         if (cache.ifPresent(key) instanceof AskedColumns known
+                && known.key.equals(deleteKey)
                 && known.schema.equals(schema)
                 && known.index.equals(index)) {
             return known;
         }
         List<Column> columns = columns(state, options);
         List<Column> decoded =
-                Stream.concat(columns.stream(), schema.keyColumns().stream()).toList();
+                Stream.concat(columns.stream(), deleteKey.stream()).toList();
         AskedColumns asked = new AskedColumns(
-                schema, index, columns, isCovered(index, schema, columns) ? new EntryDecoder(index, decoded) : null);
+                schema,
+                index,
+                columns,
+                deleteKey,
+                isCovered(index, schema, columns) ? new EntryDecoder(index, decoded) : null);
         cache.put(key, asked, (long) BYTES_PER_COLUMN * decoded.size());
         return asked;
     }

@@ -20,6 +20,7 @@ final class BusyIndexes {
         final AtomicLong lookups = new AtomicLong();
         volatile long countedFromNanos;
         volatile long busyUntilNanos;
+        volatile long askedNanos;
 
         Demand(long nanos) {
             countedFromNanos = nanos;
@@ -41,6 +42,7 @@ final class BusyIndexes {
     boolean note(long index, int keys) {
         long now = scheduler.nanoTime();
         Demand demand = byIndex.computeIfAbsent(index, _ -> new Demand(now));
+        demand.askedNanos = now;
         if (demand.lookups.addAndGet(Math.clamp(keys, 1, lookupsCounted / 2)) >= lookupsCounted) {
             demand.lookups.set(0);
             if (now - demand.countedFromNanos < LONGEST_COUNT.toNanos()) {
@@ -49,6 +51,15 @@ final class BusyIndexes {
             demand.countedFromNanos = now;
         }
         return demand.busyUntilNanos - now > 0;
+    }
+
+    /** Those that have had a lookup, however few. */
+    List<Index> askedLately(TableState state) {
+        return state.indexes().values().stream()
+                .filter(index -> index.ready()
+                        && byIndex.get(index.id()) instanceof Demand demand
+                        && scheduler.since(demand.askedNanos).compareTo(KEPT_FOR) < 0)
+                .toList();
     }
 
     List<Index> in(TableState state) {

@@ -14,7 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 
-/** Turns entries into live rows with no read of a data file. An entry has the record key that the rule of liveness may ask for. */
+/** Turns entries into live rows with no read of a data file. An entry has the key that the rule of liveness may ask for. */
 final class CoveredRows {
     private static final Object[] NO_VALUES = {};
 
@@ -22,14 +22,19 @@ final class CoveredRows {
 
     private final TableView view;
     private final int wantedColumns;
-    /** Gives the wanted columns, and then the record key's. */
+    /** Gives the wanted columns, and then the key's. */
     private final EntryDecoder decoder;
 
     private final List<Column> keyColumns;
 
+    /** Otherwise the checks of a followed table read what they need. */
+    private final boolean hasKeys;
+
     CoveredRows(TableView view, AskedColumns asked) {
         this.view = view;
-        this.keyColumns = view.state().schema().keyColumns();
+        this.keyColumns = asked.key();
+        this.hasKeys =
+                RowKeys.canBeOffered(view.state(), keyColumns, asked.index().entryColumns());
         this.wantedColumns = asked.columns().size();
         this.decoder = Objects.requireNonNull(asked.decoder());
     }
@@ -44,7 +49,9 @@ final class CoveredRows {
         for (long id : fileIds) {
             files.add(Objects.requireNonNull(view.file(id)));
         }
-        List<FileCheck> checks = view.liveness().check(files, addresses);
+        List<FileCheck> checks = hasKeys
+                ? view.liveness().checkOffering(files, addresses)
+                : view.liveness().check(files, addresses);
 
         List<Suspect> left = new ArrayList<>(entries.size());
         for (Entry entry : entries) {

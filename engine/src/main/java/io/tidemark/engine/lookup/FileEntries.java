@@ -17,7 +17,10 @@ import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.key.KeyFilter;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.key.KeyVisitor;
+import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.TakeIn;
+import io.tidemark.format.parquet.identity.BlockSums;
 import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Run;
@@ -130,10 +133,14 @@ record FileEntries(Readers readers, IndexTerms terms, List<Column> carried) {
         long startNanos = scheduler.nanoTime();
         // A scan that needs more than the account has would wait for ever. With this much it runs alone.
         long mostBytes = scheduler.heap().sizeOf(HeapAccount.ALL) / 3;
+        // A small file's checksums and its columns then take one request.
+        ParquetFiles parquet = file.digest() != null && file.size() <= BlockSums.SMALL_FILE_BYTES
+                ? readers.parquet().through(TakeIn.of(readers.store()))
+                : readers.parquet();
         int[] rowsDone = {0};
         while (true) {
             try (ReadRoom room = ReadRoom.frugalIn(scheduler.heap())) {
-                options.apply(terms.scan(readers.parquet().open(file), carried))
+                options.apply(terms.scan(parquet.open(file), carried))
                         .countedIn(bytes -> room.take(Math.min(bytes, mostBytes - room.ownBytes())))
                         .run(rowsDone[0], Integer.MAX_VALUE, batch -> {
                             use.accept(batch, rowsDone[0]);

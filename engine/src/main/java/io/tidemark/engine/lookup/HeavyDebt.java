@@ -4,6 +4,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Map;
@@ -50,7 +51,8 @@ final class HeavyDebt {
         boolean sameColumns = Objects.requireNonNull(state.following()).reuses().values().stream()
                 .allMatch(reuse -> reuse.noticedAt() <= before);
         return sameColumns && before >= Math.max(state.horizon(), source.oldestInstantWithin(options.maxLag()))
-                ? options.withAt(before)
+                ? options.withAt(SnapshotInstants.toRead(
+                        state, Objects.requireNonNull(state.snapshots().floorKey(before))))
                 : options;
     }
 
@@ -64,8 +66,8 @@ final class HeavyDebt {
                 && scheduler.since(startNanos).compareTo(LONGEST_WAIT) < 0) {
             scheduler.sleep(CHECK_INTERVAL);
             scheduler.betweenSteps();
-            TableState later = source.fresh();
-            if (later.horizon() > instant) {
+            TableState later = source.freshThrough(instant);
+            if (later.horizon() > instant || later.instant() < instant) {
                 break;
             }
             state = later;

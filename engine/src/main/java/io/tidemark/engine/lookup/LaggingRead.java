@@ -2,7 +2,9 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -14,20 +16,30 @@ final class LaggingRead {
 
     static Answer begin(TableSource source, ReadOptions options, Function<TableState, Answer> read) {
         if (options.maxLag().isZero()) {
-            return read.apply(source.fresh());
+            return read.apply(fresh(source, options, () -> {}));
         }
-        TableState recent = source.within(options.maxLag());
-        if (options.namedInstant() instanceof Long named && named > recent.instant()) {
-            return read.apply(source.fresh());
+        Long named = options.namedInstant();
+        TableState recent = options.ofSource() && named == null
+                ? source.ofSource(options.maxLag(), () -> {})
+                : source.within(options.maxLag());
+        if (named != null && (named > recent.instant() || SnapshotInstants.mayAwaitItsSnapshot(recent, named))) {
+            return read.apply(source.freshThrough(named));
         }
         try {
             return read.apply(recent);
         } catch (TidemarkException failure) {
             // The lag is about rows. An index or a column may be there by now.
             if (REFUSALS.contains(failure.code())) {
-                return read.apply(source.fresh());
+                return read.apply(fresh(source, options, () -> {}));
             }
             throw failure;
         }
+    }
+
+    static TableState fresh(TableSource source, ReadOptions options, Runnable meanwhile) {
+        if (options.namedInstant() instanceof Long named) {
+            return source.freshThrough(named);
+        }
+        return options.ofSource() ? source.ofSource(Duration.ZERO, meanwhile) : source.fresh(meanwhile);
     }
 }

@@ -97,6 +97,7 @@ final class PageMaps {
     private void startUnlessBusy(DataFile file, String location) {
         TriedKey tried = new TriedKey(file.source());
         if (busy.get()
+                || file.id() >= source.known().files().nextId()
                 || (readers.cache().<Long>ifPresent(tried) instanceof Long nanos
                         && scheduler.since(nanos).compareTo(PAUSE_FOR_A_FILE_THAT_GOT_NONE) < 0)
                 || source.known().indexes().values().stream().anyMatch(Index::building)

@@ -6,6 +6,7 @@ import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.SnapshotIds;
+import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.TableState;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -43,7 +44,7 @@ record PageToken(
 
     static PageToken first(TableState state, long instant, int query, boolean inIndexOrder) {
         // Most answers have one page, and never need it.
-        LongSupplier history = () -> SnapshotIds.fingerprintAt(state, instant);
+        LongSupplier history = () -> SnapshotIds.fingerprintAt(state, SnapshotInstants.resolve(state, instant));
         return new PageToken(instant, history, Address.BEFORE_ALL, query, inIndexOrder ? new byte[0] : null, false);
     }
 
@@ -72,7 +73,8 @@ record PageToken(
 
     void checkHistory(TableState state) {
         long history = this.history.getAsLong();
-        if (history != ANY_HISTORY && history != SnapshotIds.fingerprintAt(state, instant)) {
+        if (history != ANY_HISTORY
+                && history != SnapshotIds.fingerprintAt(state, SnapshotInstants.resolve(state, instant))) {
             throw ErrorCode.EXPIRED.error("Cannot go on at instant " + instant + ": table '" + state.name()
                     + "' was restored from a backup since the first page. Read it from the start.");
         }

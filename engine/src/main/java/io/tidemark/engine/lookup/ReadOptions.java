@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param addresses return each row's file id and position in place of its columns
  * @param maxLag how long ago the read's state may have been the latest, of the table and of a followed table's source
  * @param exactTimes a lookup is refused if it would cut the nanoseconds off a time that it fetches
+ * @param ofSource the latest is that of a followed table's source, and not only of its log
  */
 public record ReadOptions(
         @Nullable Long at,
@@ -25,7 +26,8 @@ public record ReadOptions(
         boolean explain,
         Order order,
         Duration maxLag,
-        boolean exactTimes) {
+        boolean exactTimes,
+        boolean ofSource) {
     /** The order of a lookup's rows. Each is the same whenever an instant is read. */
     public enum Order {
         /** The index's if it covers the lookup, and else by address. */
@@ -42,7 +44,7 @@ public record ReadOptions(
 
     public static final long NO_LIMIT = Long.MAX_VALUE;
     public static final ReadOptions LATEST =
-            new ReadOptions(null, null, NO_LIMIT, null, false, false, Order.CHEAPEST, Duration.ZERO, false);
+            new ReadOptions(null, null, NO_LIMIT, null, false, false, Order.CHEAPEST, Duration.ZERO, false, false);
 
     public ReadOptions {
         if (limit < 0) {
@@ -62,19 +64,19 @@ public record ReadOptions(
     }
 
     public ReadOptions withAt(long instant) {
-        return new ReadOptions(instant, columns, limit, after, addresses, explain, order, maxLag, exactTimes);
+        return new ReadOptions(instant, columns, limit, after, addresses, explain, order, maxLag, exactTimes, ofSource);
     }
 
     public ReadOptions withColumns(List<String> names) {
-        return new ReadOptions(at, names, limit, after, addresses, explain, order, maxLag, exactTimes);
+        return new ReadOptions(at, names, limit, after, addresses, explain, order, maxLag, exactTimes, ofSource);
     }
 
     public ReadOptions withLimit(long rows) {
-        return new ReadOptions(at, columns, rows, after, addresses, explain, order, maxLag, exactTimes);
+        return new ReadOptions(at, columns, rows, after, addresses, explain, order, maxLag, exactTimes, ofSource);
     }
 
     public ReadOptions withAfter(String page) {
-        return new ReadOptions(at, columns, limit, page, addresses, explain, order, maxLag, exactTimes);
+        return new ReadOptions(at, columns, limit, page, addresses, explain, order, maxLag, exactTimes, ofSource);
     }
 
     public ReadOptions withAddresses() {
@@ -87,23 +89,28 @@ public record ReadOptions(
                 explain,
                 order == Order.CHEAPEST ? Order.ADDRESS : order,
                 maxLag,
-                exactTimes);
+                exactTimes,
+                ofSource);
     }
 
     public ReadOptions withExplain() {
-        return new ReadOptions(at, columns, limit, after, addresses, true, order, maxLag, exactTimes);
+        return new ReadOptions(at, columns, limit, after, addresses, true, order, maxLag, exactTimes, ofSource);
     }
 
     public ReadOptions withMaxLag(Duration lag) {
-        return new ReadOptions(at, columns, limit, after, addresses, explain, order, lag, exactTimes);
+        return new ReadOptions(at, columns, limit, after, addresses, explain, order, lag, exactTimes, ofSource);
     }
 
     /** By address, since the copies in a covering index are cut already. */
     public ReadOptions withExactTimes() {
-        return new ReadOptions(at, columns, limit, after, addresses, explain, Order.ADDRESS, maxLag, true);
+        return new ReadOptions(at, columns, limit, after, addresses, explain, Order.ADDRESS, maxLag, true, ofSource);
+    }
+
+    public ReadOptions upToSource() {
+        return new ReadOptions(at, columns, limit, after, addresses, explain, order, maxLag, exactTimes, true);
     }
 
     public ReadOptions withOrder(Order chosen) {
-        return new ReadOptions(at, columns, limit, after, addresses, explain, chosen, maxLag, exactTimes);
+        return new ReadOptions(at, columns, limit, after, addresses, explain, chosen, maxLag, exactTimes, ofSource);
     }
 }

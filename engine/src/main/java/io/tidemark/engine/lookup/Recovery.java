@@ -1,7 +1,9 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.source.UnrecordedObjects;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
@@ -43,16 +45,26 @@ public final class Recovery {
 
     private TableState after(DamagedObjectException damage, TableState used, long instant, boolean debtWillDo) {
         source.explainLostFile(damage.location());
-        TableState fresh = source.fresh();
+        TableState fresh = source.freshThrough(instant);
+        if (fresh.instant() < instant) {
+            throw ErrorCode.EXPIRED.error("Instant " + instant + " has expired: the source of table '" + fresh.name()
+                    + "' has taken its snapshot back");
+        }
         fresh.checkReadable(instant);
         String location = damage.location();
-        if (fresh.instant() == used.instant()
+        if (UnrecordedObjects.isOne(location)) {
+            return fresh;
+        }
+        // Beneath an unrecorded snapshot the table moves on, and the instant stays.
+        if ((fresh.instant() == used.instant()
+                        && fresh.recordedThrough() == fresh.instant()
+                        && used.recordedThrough() == used.instant())
                 || holdsRowsIn(fresh, location)
                 || !runsIn(fresh, location).isEmpty()) {
             reportRuns(fresh, location);
             if (debtWillDo && !runsIn(fresh, location).isEmpty() && !holdsRowsIn(fresh, location)) {
                 // A small run has been discarded by now, and its files are debt, which the reader scans.
-                TableState later = source.fresh();
+                TableState later = source.freshThrough(instant);
                 if (runsIn(later, location).isEmpty()) {
                     later.checkReadable(instant);
                     return later;

@@ -18,6 +18,8 @@ import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import io.tidemark.store.BulkReads;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.SourceKey;
+import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -57,6 +59,12 @@ final class RowFetcher {
     private final @Nullable IndexTerms hashedTerms;
     private final List<Column> keyColumns;
 
+    /** Whether the checks get the rows' keys from here. Otherwise they read what they need. */
+    private final boolean offersKeys;
+
+    /** Set if a followed table's source deletes by just the key that is sought. */
+    private final byte @Nullable [] soughtKey;
+
     private @Nullable Supplier<LongPredicate> untouched;
     private boolean exactTimes;
 
@@ -69,15 +77,7 @@ final class RowFetcher {
             List<Column> wanted,
             ReadRoom answer,
             ReadTrace trace) {
-        this(
-                view,
-                fetches,
-                spread,
-                ranges,
-                index.layout() == Layout.HASH ? index.terms() : null,
-                wanted,
-                answer,
-                trace);
+        this(view, fetches, spread, ranges, index, wanted, answer, trace);
     }
 
     /** For addresses that come from no index. */
@@ -99,7 +99,7 @@ final class RowFetcher {
             KeptFetches fetches,
             @Nullable SpreadFetch spread,
             KeyRanges ranges,
-            @Nullable IndexTerms hashedTerms,
+            @Nullable IndexSpec index,
             List<Column> wanted,
             ReadRoom answer,
             ReadTrace trace) {
@@ -111,9 +111,19 @@ final class RowFetcher {
         this.answer = answer;
         this.portions = new Portions(answer);
         this.wantedColumns = wanted.size();
-        this.hashedTerms = hashedTerms;
-        this.keyColumns = view.state().schema().keyColumns();
+        this.hashedTerms = index != null && index.layout() == Layout.HASH ? index.terms() : null;
         this.plainColumns = union(wanted, hashedTerms == null ? List.of() : hashedTerms.sources());
+        TableState state = view.state();
+        boolean seeksDeletedKeys = state.following() != null
+                && index != null
+                && ranges.allExact()
+                && index.terms().leadingColumns().size() == index.terms().size()
+                && SourceKey.same(index.terms().leadingColumns(), state.deleteKey());
+        this.soughtKey =
+                seeksDeletedKeys && ranges.oneKey() ? ranges.ranges().getFirst().from() : null;
+        // Such keys have many dead versions, whose rows are not worth a fetch.
+        this.offersKeys = !seeksDeletedKeys && RowKeys.canBeOffered(state, state.deleteKey(), plainColumns);
+        this.keyColumns = offersKeys ? state.deleteKey() : List.of();
         this.keyedColumns = union(plainColumns, keyColumns);
     }
 
@@ -188,8 +198,7 @@ final class RowFetcher {
 
     private List<Row> fetchAndCheck(long[] addresses, ReadRoom room) {
         List<Candidates> files = byFile(addresses);
-        Supplier<List<FileCheck>> checking = () -> view.liveness()
-                .checkSeeking(files.stream().map(Candidates::file).toList(), addresses, this::soughtKeys);
+        Supplier<List<FileCheck>> checking = () -> check(files, addresses);
         Scheduler scheduler = view.readers().scheduler();
         // One row is most likely live, so on a cold store it is fetched while its deletes are looked for.
         boolean overlap = addresses.length == 1
@@ -237,6 +246,26 @@ final class RowFetcher {
                 .toList();
     }
 
+    private List<FileCheck> check(List<Candidates> candidates, long[] addresses) {
+        List<DataFile> files = candidates.stream().map(Candidates::file).toList();
+        if (!offersKeys && soughtKey == null) {
+            return view.liveness().checkSeeking(files, addresses, this::soughtKeys);
+        }
+        List<FileCheck> checks = view.liveness().checkOffering(files, addresses);
+        if (soughtKey != null) {
+            // A row has the sought key, or is not wanted anyway.
+            for (int i = 0; i < checks.size(); i++) {
+                for (int position : candidates.get(i).positions()) {
+                    if (!checks.get(i).kills(position)) {
+                        checks.get(i).offer(position, soughtKey, 0, soughtKey.length);
+                    }
+                }
+            }
+            view.liveness().confirm(checks);
+        }
+        return checks;
+    }
+
     /** Whether the row's record key is one that was asked for, live or not. Only for a record-key index. */
     boolean matches(long address) {
         DataFile file = Objects.requireNonNull(view.file(Address.fileId(address)));
@@ -280,7 +309,7 @@ final class RowFetcher {
                 .toArray();
         return new Want(
                 asRead(check.file()),
-                Arrays.stream(positions).anyMatch(check::needsKey) ? keyedColumns : plainColumns,
+                offersKeys && Arrays.stream(positions).anyMatch(check::needsKey) ? keyedColumns : plainColumns,
                 positions);
     }
 
@@ -299,7 +328,7 @@ final class RowFetcher {
     private List<Row> fetch(Want want, FileCheck check, @Nullable List<Object[]> known, ReadRoom room) {
         int[] positions = want.positions();
         List<Column> columns = want.columns();
-        boolean needsKeys = Arrays.stream(positions).anyMatch(check::needsKey);
+        boolean needsKeys = offersKeys && Arrays.stream(positions).anyMatch(check::needsKey);
         List<Object[]> values = known != null ? known : read(check.file(), columns, positions, room);
         @Nullable
         BitSet matching =

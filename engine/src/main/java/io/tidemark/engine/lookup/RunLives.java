@@ -38,7 +38,7 @@ record RunLives(TableState state, ReadCache cache) {
     }
 
     private boolean isInTable(long id) {
-        return state.files().find(id) instanceof DataFile file && !file.removed();
+        return state.files().find(id) instanceof DataFile file && file.removedAt() > state.recordedThrough();
     }
 
     private Life lifeOf(Run run) {
@@ -46,10 +46,13 @@ record RunLives(TableState state, ReadCache cache) {
         long until = 0;
         long lastToLeave = Run.DROPPED;
         long allUpsertedFrom = 0;
+        long recorded = state.recordedThrough();
         for (long id : RunIds.extremesOf(run, state)) {
             DataFile file = state.files().find(id);
             // A lookup on an older state may still see a file that this one has forgotten.
-            long removedAt = file == null ? state.instant() : file.removedAt();
+            long removedAt = file == null ? recorded : file.removedAt();
+            // Other states share the outcome, and a removal that the log lacks may never be recorded.
+            removedAt = removedAt > recorded ? DataFile.NOT_REMOVED : removedAt;
             from = Math.min(from, file == null ? 0 : file.addedAt());
             if (file == null || !file.upserted()) {
                 allUpsertedFrom = Math.max(allUpsertedFrom, removedAt);

@@ -8,13 +8,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Uses the time that a store takes to confirm the end of the log: meanwhile one lookup begins on the state that is known
+ * Uses the time that it takes to confirm the end of the log, and to ask a source's catalog: meanwhile one lookup begins on the state that is known
  * already. That answer stands only if the confirmed state is the same one.
  */
 final class SpeculativeLookup {
     private static final Logger LOG = LoggerFactory.getLogger(SpeculativeLookup.class);
 
-    private record Early(long instant, Answer answer) {}
+    private record Early(TableState state, Answer answer) {}
 
     private final TableSource source;
     private final Function<TableState, Answer> lookup;
@@ -30,9 +30,9 @@ final class SpeculativeLookup {
         if (options.namedInstant() != null || !options.maxLag().isZero()) {
             return LaggingRead.begin(source, options, lookup);
         }
-        TableState fresh = source.fresh(() -> begin(worthwhile));
+        TableState fresh = LaggingRead.fresh(source, options, () -> begin(options, worthwhile));
         if (early != null) {
-            if (early.instant() == fresh.instant()) {
+            if (isSame(early.state(), fresh)) {
                 return early.answer();
             }
             early.answer().close();
@@ -40,11 +40,20 @@ final class SpeculativeLookup {
         return lookup.apply(fresh);
     }
 
-    private void begin(Predicate<TableState> worthwhile) {
+    /** Many states can lie beneath one unrecorded snapshot. */
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean isSame(TableState known, TableState fresh) {
+        return known == fresh
+                || (known.instant() == fresh.instant()
+                        && known.recordedThrough() == known.instant()
+                        && fresh.recordedThrough() == fresh.instant());
+    }
+
+    private void begin(ReadOptions options, Predicate<TableState> worthwhile) {
         try {
-            TableState known = source.known();
+            TableState known = options.ofSource() ? source.knownOfSource() : source.known();
             if (worthwhile.test(known)) {
-                early = new Early(known.instant(), lookup.apply(known));
+                early = new Early(known, lookup.apply(known));
                 var unused = early.answer().hasNext();
             }
         } catch (RuntimeException e) {

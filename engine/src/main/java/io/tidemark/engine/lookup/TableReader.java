@@ -12,13 +12,18 @@ import io.tidemark.engine.liveness.TableView;
 import io.tidemark.engine.verify.SourceVerdict;
 import io.tidemark.engine.verify.Verification;
 import io.tidemark.engine.verify.Verifier;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.tail.KeySetReader;
+import io.tidemark.format.vector.DeleteLogReader;
 import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Iterator;
@@ -93,7 +98,7 @@ public final class TableReader {
 
     public TableReader(NodeContext context, TableSource source) {
         this.context = context;
-        this.readers = Readers.of(context);
+        this.readers = readersOf(context, source);
 
         this.source = source;
         this.heavyDebt = new HeavyDebt(readers, source, context.settings().smallRunRows());
@@ -110,6 +115,20 @@ public final class TableReader {
         this.parts = new PartFeed(readers, source, views, busy);
         this.news = new NewsLoader(readers, source, busy, smallRunRows);
         this.standIns = new StandIns(news);
+    }
+
+    private static Readers readersOf(NodeContext context, TableSource source) {
+        Readers plain = Readers.of(context);
+        ObjectStore both = source.withUnrecorded(plain.store());
+        return new Readers(
+                plain.store(),
+                plain.scheduler(),
+                plain.cache(),
+                plain.parquet(),
+                plain.runs(),
+                plain.vectors(),
+                new DeleteLogReader(both, plain.scheduler(), plain.cache()),
+                new KeySetReader(both, plain.scheduler(), plain.cache()));
     }
 
     /**
@@ -198,6 +217,16 @@ public final class TableReader {
     public void expect(Supplier<List<Change>> unconfirmed) {
         if (warmth.wanted()) {
             readers.scheduler().start(() -> views.expect(unconfirmed.get()));
+        }
+    }
+
+    /** Begins to make a new file's runs, for the indexes that have been asked lately. */
+    public void expectDebt(ParquetSource file) {
+        for (Index index : busy.askedLately(source.known())) {
+            readers.cache()
+                    .startIfRoom(
+                            FileEntries.bytesToLoad(file),
+                            () -> NewsLoader.attempt(() -> new DebtRuns(readers, index.spec()).prepare(file)));
         }
     }
 
@@ -374,7 +403,8 @@ public final class TableReader {
                 options.explain(),
                 ReadOptions.Order.CHEAPEST,
                 options.maxLag(),
-                false);
+                false,
+                options.ofSource());
         try (Answer answer = lookup(indexName, condition, addresses)) {
             long count = 0;
             for (; answer.hasNext(); answer.next()) {
@@ -407,15 +437,15 @@ public final class TableReader {
     private Verification verifyOnce(String indexName, @Nullable Long at) {
         return source.whilePinned(state -> {
             long indexId = ready(state.index(indexName)).id();
-            long instant = at == null ? state.instant() : at;
+            long instant = at == null ? state.instant() : SnapshotInstants.resolve(state, at);
             state.checkReadable(instant);
-            SourceVerdict withSource = source.compareWithSource(state, instant);
             TableState settled = source.surveyors(state) == null ? state : views.settled(state, instant, true);
             // The first round after a build can outlast the retention. The next has less to do.
             while (at == null && instant < settled.horizon()) {
                 instant = settled.instant();
                 settled = views.settled(settled, instant, true);
             }
+            SourceVerdict withSource = source.compareWithSource(settled, instant);
             return withSource.apply(views.recovering(
                     settled,
                     instant,

@@ -5,6 +5,7 @@ import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.verify.SourceVerdict;
 import io.tidemark.engine.verify.Surveyors;
 import io.tidemark.format.tail.FreshHashes;
+import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.function.Function;
@@ -32,6 +33,30 @@ public interface TableSource {
     /** The newest state that is at hand, which may lack commits. */
     default TableState known() {
         return fresh();
+    }
+
+    /**
+     * As {@link #within}, for the commits of a followed table's source too. Its last snapshots may be {@linkplain TableState#recordedThrough unrecorded}.
+     *
+     * @param meanwhile as for {@link #fresh(Runnable)}, if no lag is allowed
+     */
+    default TableState ofSource(Duration lag, Runnable meanwhile) {
+        return lag.isZero() ? fresh(meanwhile) : within(lag);
+    }
+
+    /** The newest such state that is at hand. */
+    default TableState knownOfSource() {
+        return known();
+    }
+
+    /** As {@link #fresh}, with the unrecorded snapshot that a read may have given this instant. */
+    default TableState freshThrough(long instant) {
+        return fresh();
+    }
+
+    /** For reading the keys and the deletes that such states name. */
+    default ObjectStore withUnrecorded(ObjectStore store) {
+        return store;
     }
 
     /** Whether {@link #known} needs no request. */

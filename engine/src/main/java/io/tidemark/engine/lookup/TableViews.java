@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.NoRoomException;
 import io.tidemark.core.TidemarkException;
@@ -17,11 +18,14 @@ import io.tidemark.format.tail.TailBudget;
 import io.tidemark.format.tail.TailIndex;
 import io.tidemark.format.tail.TailLoader;
 import io.tidemark.format.tail.TailSearch;
+import io.tidemark.store.Slice;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.Stamp;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
+import io.tidemark.timeline.state.TailCommit;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -34,11 +38,14 @@ import org.slf4j.LoggerFactory;
 final class TableViews {
     private static final Logger LOG = LoggerFactory.getLogger(TableViews.class);
 
+    private record UnrecordedKey(Slice origin) implements CacheKey {}
+
     private final Readers readers;
     private final Fanout fanout;
     private final TableSource source;
     private final Recovery recovery;
     private final TailLoader tailLoader;
+    private final TailLoader unrecordedLoader;
     private final RollingTail tail;
     private final StoredTail storedTail;
     private final long mostTailKeys;
@@ -50,6 +57,7 @@ final class TableViews {
         this.source = source;
         this.recovery = recovery;
         this.tailLoader = new TailLoader(readers.keySets(), source.freshHashes(), context.scheduler());
+        this.unrecordedLoader = new TailLoader(readers.keySets(), context.scheduler());
         this.storedTail = new StoredTail(readers.keySets(), context.scheduler());
         this.mostTailKeys = context.settings().tailHeapKeys();
         this.tailWait = new TailWait(context.scheduler(), source, mostTailKeys);
@@ -67,8 +75,7 @@ final class TableViews {
             try {
                 return withTail(settled(state, instant, false), instant);
             } catch (NoRoomException still) {
-                return Objects.requireNonNull(
-                        TableView.of(readers, fanout, this::inStore, mostTailKeys, state, instant));
+                return Objects.requireNonNull(viewOf(this::inStore, state, instant));
             }
         }
     }
@@ -80,7 +87,7 @@ final class TableViews {
             return view;
         }
         try {
-            TableView earlier = TableView.of(readers, fanout, this::search, mostTailKeys, rewound, view.instant());
+            TableView earlier = viewOf(tailsOf(rewound), rewound, view.instant());
             return earlier == null ? view : earlier.withVectorsOf(loaded.state());
         } catch (TidemarkException e) {
             LOG.debug("The settled keys of table '{}' are not at hand, so its new deletes are read", rewound.name(), e);
@@ -101,20 +108,49 @@ final class TableViews {
         TableState first = state.tail().keyCount() > mostTailKeys
                 ? tailWait.forRoom(settled(state, instant, false), instant)
                 : state;
-        TableView view = TableView.of(readers, fanout, this::search, mostTailKeys, first, instant);
+        TableView view = viewOf(tailsOf(first), first, instant);
         while (view == null) {
-            view = TableView.of(readers, fanout, this::search, mostTailKeys, source.fresh(), instant);
+            TableState later = source.freshThrough(instant);
+            view = viewOf(tailsOf(later), later, instant);
         }
         return view;
     }
 
-    private @Nullable TailSearch search(Tail commits, long after, long through) {
+    private @Nullable TableView viewOf(TableView.Tails tails, TableState state, long instant) {
+        return TableView.of(readers, fanout, tails, mostTailKeys, state, SnapshotInstants.resolve(state, instant));
+    }
+
+    private TableView.Tails tailsOf(TableState state) {
+        return (commits, after, through) -> search(commits, after, through, state);
+    }
+
+    private @Nullable TailSearch search(Tail commits, long after, long through, TableState state) {
         if (tailWait.isTooLong(commits, after, through)) {
             return inStore(commits, after, through);
         }
-        TailIndex keys = (commits.keysMoved() instanceof Stamp moved ? tail.afterMove(moved.instant()) : tail)
-                .covering(after, through, commits::keysBetween);
-        return keys == null ? null : new TailSearch(keys, through, readers.keySets(), readers.scheduler());
+        long recorded = state.recordedThrough();
+        // The tail that all reads share must not hear of an instant that may never be recorded.
+        long lastRecorded = Objects.requireNonNullElse(commits.commits().floorKey(Math.min(through, recorded)), 0L);
+        TailIndex keys = recorded < state.instant() && lastRecorded <= after
+                ? TailIndex.EMPTY
+                : (commits.keysMoved() instanceof Stamp moved ? tail.afterMove(moved.instant()) : tail)
+                        .covering(after, lastRecorded, commits::keysBetween);
+        if (keys == null) {
+            return null;
+        }
+        for (TailCommit commit : commits.between(Math.max(after, recorded), through)) {
+            keys = keys.plus(keysOfUnrecorded(commit));
+        }
+        return new TailSearch(keys, through, readers.keySets(), readers.scheduler());
+    }
+
+    /** Its objects belong to it alone. */
+    private TailIndex keysOfUnrecorded(TailCommit commit) {
+        return readers.cache()
+                .get(
+                        new UnrecordedKey(commit.parts().getFirst().slice()),
+                        () -> unrecordedLoader.load(TailCommit.partsOf(List.of(commit))),
+                        keys -> keys.keys() * TailBudget.BYTES_PER_KEY);
     }
 
     private TailSearch inStore(Tail commits, long after, long through) {
@@ -127,7 +163,9 @@ final class TableViews {
      * @param atAnyCost also if settling has to read the table's keys
      */
     TableState settled(TableState state, long instant, boolean atAnyCost) {
-        return state.tail().unsettledBy(instant) && source.settle(instant, atAnyCost) ? source.fresh() : state;
+        return state.tail().unsettledBy(instant) && source.settle(instant, atAnyCost)
+                ? source.freshThrough(instant)
+                : state;
     }
 
     /** Starts the work again with a fresh state whenever cleanup takes an object from under it. */

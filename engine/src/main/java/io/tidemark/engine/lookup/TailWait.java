@@ -60,11 +60,11 @@ final class TailWait {
             if (scheduler.awaitDone(settled, LOOK_INTERVAL)
                     && !(settled.state() == Future.State.SUCCESS && settled.resultNow())) {
                 if (!isWithin(PATIENCE, openedNanos)) {
-                    return source.fresh();
+                    return source.freshThrough(instant);
                 }
                 scheduler.sleep(LOOK_INTERVAL);
             }
-            TableState later = source.fresh();
+            TableState later = source.freshThrough(instant);
             if (later.tail().log().through() > state.tail().log().through()) {
                 advancedNanos = scheduler.nanoTime();
             }

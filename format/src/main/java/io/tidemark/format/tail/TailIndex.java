@@ -4,6 +4,7 @@ import io.tidemark.format.key.HashFilter;
 import io.tidemark.format.sort.Strides;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,12 @@ public final class TailIndex {
     TailIndex(List<TailSegment> segments, @Nullable HashFilter filter) {
         this.segments = List.copyOf(segments);
         this.filter = filter;
+    }
+
+    /** With the commits of another, which all come later. */
+    public TailIndex plus(TailIndex later) {
+        return new TailIndex(
+                Stream.concat(segments.stream(), later.segments.stream()).toList(), null);
     }
 
     /** The same tail with 2 more bytes a key, which turn most misses into one memory access. For bulk probing. */

@@ -50,6 +50,7 @@ public final class IcebergSources implements Sources, AutoCloseable {
     public static final String LOADS = "tidemark.catalog.loads";
 
     private static final int NEWEST_FORMAT_VERSION = 3;
+    private static final int MOST_LOOKS_AT_ONCE = 4;
     private static final Duration LONGEST_LOOK = Duration.ofSeconds(30);
     private static final Duration GAP_OF_RECONNECTS = Duration.ofSeconds(10);
     private static final Duration GAP_OF_CONFIG_READS = Duration.ofMinutes(1);
@@ -238,6 +239,7 @@ public final class IcebergSources implements Sources, AutoCloseable {
         };
         return new Looks<>(
                 scheduler,
+                catalog.mayRunOutOfConnections() ? 1 : MOST_LOOKS_AT_ONCE,
                 new RepeatedQuestion<>(scheduler, catalog.repeatedLoads(), () -> load(catalog, name), unblock));
     }
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -72,9 +73,10 @@ final class ManifestWatch implements Sources.OverwriteWatch {
                         Stream.ofNullable(snapshot.manifestListLocation()),
                         lengths.keySet().stream().limit(MANIFESTS_PER_LOOK))
                 .toList();
-        List<Optional<ObjectInfo>> found =
-                scheduler.map(paths, MANIFESTS_PER_LOOK + 1, path -> store.stat(io.locate(path)));
+        CompletableFuture<List<Optional<ObjectInfo>>> looking =
+                scheduler.fork(() -> scheduler.map(paths, MANIFESTS_PER_LOOK + 1, path -> store.stat(io.locate(path))));
         sign |= anyIsNewerThanItsList(snapshot, paths);
+        List<Optional<ObjectInfo>> found = scheduler.await(looking);
         for (int i = 0; i < paths.size(); i++) {
             sign |= isUnexpected(paths.get(i), found.get(i).orElse(null));
         }

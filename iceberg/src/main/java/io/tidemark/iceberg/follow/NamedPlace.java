@@ -108,7 +108,7 @@ final class NamedPlace extends ForwardingStore {
         this.catalogs = catalogs;
         this.findTables = findTables;
         this.scheduler = scheduler;
-        this.renewals = new Looks<>(scheduler, this::renew);
+        this.renewals = new Looks<>(scheduler, 1, this::renew);
     }
 
     Set<SourceName> tables() {

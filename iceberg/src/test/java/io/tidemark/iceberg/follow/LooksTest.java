@@ -35,7 +35,7 @@ class LooksTest {
 
         @Override
         public <T> CompletableFuture<T> fork(Supplier<T> work) {
-            return CompletableFuture.completedFuture(work.get());
+            return CompletableFuture.supplyAsync(work, Runnable::run);
         }
 
         @Override
@@ -51,7 +51,7 @@ class LooksTest {
 
     @Test
     void aFailingCatalogIsAskedLessOftenUntilItAnswers() {
-        Looks<Integer> looks = new Looks<>(scheduler, () -> {
+        Looks<Integer> looks = new Looks<>(scheduler, 4, () -> {
             requests++;
             if (failing) {
                 throw ErrorCode.UNAVAILABLE.error("Rate exceeded");

@@ -3,6 +3,7 @@ package io.tidemark.node.api;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.timeline.state.TableState;
 import java.util.function.Supplier;
 
 /** Spares the hot routes a look at the catalog. */
@@ -23,5 +24,11 @@ final class CurrentTable {
             server.table(name);
             return call.get();
         }
+    }
+
+    /** A fresh state that is not behind what this server's reads have shown of a followed table, unless its follower is stuck. */
+    static TableState asRead(Server server, String name) {
+        TableState table = server.table(name);
+        return table.following() != null && server.source(table).awaitRecordsOfReads() ? server.table(name) : table;
     }
 }

@@ -183,6 +183,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
                 target, request.integer("at", 0), FollowRoutes.snapshotId(request), Optional.empty(), Optional.empty());
         TableState table = server.table(Paths.table(exchange));
         ReadMemory.reserveVerify(exchange, table);
+        at.ifPresent(server.source(table)::awaitRecord);
         Verification found = read(
                 target,
                 at.map(ReadOptions.LATEST::withAt).orElse(ReadOptions.LATEST),
@@ -280,7 +281,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
             // A later page stays at the first one's instant, though a later one may stand for the snapshot by now.
             return after.isPresent()
                     ? Optional.empty()
-                    : Optional.of(server.source(target.table()).instantOf(snapshot.get()));
+                    : Optional.of(server.source(target.table()).instantToRead(snapshot.get()));
         }
         if (time.isEmpty()) {
             return at;

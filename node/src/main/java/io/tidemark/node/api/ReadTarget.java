@@ -84,8 +84,8 @@ final class ReadTarget {
             ToLongFunction<T> instantOf) {
         boolean latest = options.at() == null && options.after() == null;
         for (int attempt = 1; attempt <= ATTEMPTS; attempt++) {
-            ReadOptions asked = attempt == 1 ? options : options.withMaxLag(Duration.ZERO);
-            T answer = read(latest ? asked.maxLag() : null, reader -> {
+            ReadOptions asked = (attempt == 1 ? options : options.withMaxLag(Duration.ZERO)).upToSource();
+            T answer = read(null, reader -> {
                 schemaBefore = reader.source().known().schema();
                 return question.apply(reader, asked);
             });

@@ -49,7 +49,7 @@ record StatusRoutes(Server server, Scheduler scheduler, CommitLatencies latencie
     }
 
     private ObjectNode commitLatency(Exchange exchange) {
-        TableState table = server.table(Paths.table(exchange));
+        TableState table = CurrentTable.asRead(server, Paths.table(exchange));
         long now = scheduler.nowMillis() + 1;
         ObjectNode view = Json.object().put("now_ms", now);
         ArrayNode points = view.putArray("points");

@@ -134,7 +134,7 @@ record TableRoutes(NodeContext context, Server server, FileAccess access) {
     }
 
     private TableState state(Exchange exchange) {
-        return server.table(Paths.table(exchange));
+        return CurrentTable.asRead(server, Paths.table(exchange));
     }
 
     private static ColumnDefinition column(JsonNode json) {

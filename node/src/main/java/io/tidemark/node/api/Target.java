@@ -57,7 +57,19 @@ record Target(
     }
 
     static Target of(Server server, Exchange exchange) {
-        return of(server, exchange, server.table(Paths.table(exchange)));
+        TableState table = CurrentTable.asRead(server, Paths.table(exchange));
+        if (table.following() != null
+                && exchange.header(HEADER)
+                                .map(FORM::matcher)
+                                .filter(Matcher::matches)
+                                .orElse(null)
+                        instanceof Matcher seen
+                && Long.parseLong(seen.group(2)) > table.instant()) {
+            // A read on another server may have named it.
+            server.source(table).awaitRecord(Long.parseLong(seen.group(2)));
+            table = server.table(table.name());
+        }
+        return of(server, exchange, table);
     }
 
     /** From {@link Server#tableInOwnTerm}. Only a fresh state can show that the headers are wrong. */

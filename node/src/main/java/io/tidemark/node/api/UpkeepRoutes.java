@@ -154,6 +154,6 @@ record UpkeepRoutes(NodeContext context, Server server) {
     }
 
     private TableState state(Exchange exchange) {
-        return server.table(Paths.table(exchange));
+        return CurrentTable.asRead(server, Paths.table(exchange));
     }
 }

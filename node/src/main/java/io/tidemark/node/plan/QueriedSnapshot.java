@@ -10,6 +10,7 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotIds;
+import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -87,24 +88,22 @@ record QueriedSnapshot(
         if (Following.lacksDeletes(table)) {
             return Optional.empty();
         }
-        long end = table.instant();
         for (Snapshot snapshot : table.snapshots().descendingMap().values()) {
             if ((table.following() == null ? SnapshotIds.served(table, snapshot) : snapshot).id() == id) {
-                return Optional.of(end).filter(at -> at >= table.horizon() && !Following.hasLost(table, at));
+                return Optional.of(SnapshotInstants.toRead(table, snapshot.instant()))
+                        .filter(at -> at >= table.horizon() && !Following.hasLost(table, at));
             }
-            end = snapshot.instant() - 1;
         }
         return Optional.empty();
     }
 
     private TableState caughtUp(TableState table) {
         long millis = Math.min(request.integer("wait_ms", 0).orElse(DEFAULT_WAIT_MILLIS), Follower.PATIENCE.toMillis());
-        CompletableFuture<?> catchUp = server.source(table).beginCatchUp();
+        CompletableFuture<TableState> catchUp = server.source(table).beginLatest();
         if (!node.scheduler().awaitDone(catchUp, Duration.ofMillis(millis))) {
             throw unknown("is not indexed yet");
         }
-        node.scheduler().await(catchUp);
-        return server.reader(table).source().fresh();
+        return node.scheduler().await(catchUp);
     }
 
     private NoHelp unknown(String why) {

@@ -99,6 +99,13 @@ public final class TableModel {
         rows.stream().filter(row -> !everWritten.contains(row)).forEach(everWritten::add);
     }
 
+    /** A model of one instant, which the log may lack. */
+    public TableModel with(long instant, long snapshotId, List<List<@Nullable Object>> rows) {
+        TableModel one = new TableModel(keyPositions);
+        one.mirror(instant, snapshotId, rows);
+        return one;
+    }
+
     /** The ids of the source's snapshots that have had an instant, in turn. */
     public List<Long> mirrored() {
         return List.copyOf(snapshotByInstant.values());

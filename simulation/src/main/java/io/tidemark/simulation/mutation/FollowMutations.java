@@ -17,7 +17,10 @@ final class FollowMutations {
                     "follow-lag",
                     "A read that accepts a lag counts it from when the last look at the source began",
                     "Count it from when the catching up ended",
-                    new Edit("SourceView", "caughtUp = start;", "caughtUp = Moment.now(scheduler);")),
+                    new Edit(
+                            "SourceView",
+                            "noteCaughtUp(instant, start);",
+                            "noteCaughtUp(instant, Moment.now(scheduler));")),
             new Mutation(
                     "resting-mark",
                     "A read does without the sequencer only if the source has the mark that the table rests with",

@@ -285,6 +285,7 @@ final class Mutations {
                     CLEANUP,
                     NEIGHBOURS,
                     FollowMutations.ALL,
+                    UnrecordedMutations.ALL,
                     PlanMutations.ALL,
                     TermMutations.ALL,
                     WipeMutations.ALL,

@@ -2,6 +2,7 @@ package io.tidemark.simulation.source;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.Scheduler;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourcePart;
@@ -15,6 +16,7 @@ import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.SourceSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,7 @@ public final class ModelSource {
     private final NavigableMap<Long, Integer> placeByNanos = new TreeMap<>(Map.of(Long.MIN_VALUE, 0));
     private final LongSupplier nanos;
     private final Set<String> deleted = new HashSet<>();
+    private final Map<Scheduler, Long> blindUntilNanos = new HashMap<>();
     private long looks;
     private boolean away;
     private boolean delta;
@@ -120,6 +123,16 @@ public final class ModelSource {
     /** Those that failed too. */
     public long looks() {
         return looks;
+    }
+
+    /** That process's looks reach the catalog only after this time. */
+    public void blind(Scheduler process, Duration time) {
+        blindUntilNanos.put(process, nanos.getAsLong() + time.toNanos());
+    }
+
+    Duration blindFor(Scheduler process) {
+        return Duration.ofNanos(
+                blindUntilNanos.get(process) instanceof Long until ? Math.max(0, until - nanos.getAsLong()) : 0);
     }
 
     public void setAway(boolean isAway) {
@@ -226,7 +239,7 @@ public final class ModelSource {
         locations.filter(location -> !needed.contains(location)).forEach(deleted::add);
     }
 
-    SourceHead look() {
+    public SourceHead look() {
         looks++;
         if (away) {
             throw ErrorCode.UNAVAILABLE.error("The catalog is away");

@@ -37,6 +37,9 @@ public record ModelSources(ModelSource source, Scheduler process, Dice dice) imp
     @Override
     public SourceHead look(SourceName name) {
         process.sleep(dice.millis(1, 100));
+        if (source.blindFor(process).isPositive()) {
+            process.sleep(source.blindFor(process));
+        }
         SourceHead head = source.look();
         process.sleep(dice.millis(1, 400));
         return head;

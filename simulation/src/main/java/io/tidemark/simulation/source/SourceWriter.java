@@ -93,6 +93,25 @@ public final class SourceWriter {
         return () -> goBackTo(before);
     }
 
+    public void removeAllFiles() {
+        sequence++;
+        commit(
+                List.of(),
+                source.current().files().filter(SourceFile::holdsRows).toList(),
+                source.current().rows(),
+                List.of());
+    }
+
+    /** Returns the step that goes back to the current snapshot, if the source still has it then. */
+    public Runnable markForRollback() {
+        Version before = source.current();
+        return () -> {
+            if (source.serves(before.snapshot().id())) {
+                goBackTo(before);
+            }
+        };
+    }
+
     /** By the first column, from now on. */
     public void upsert() {
         keyWidths = List.of(1);

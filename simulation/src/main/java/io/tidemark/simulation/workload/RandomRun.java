@@ -257,6 +257,8 @@ public final class RandomRun {
         repeat(owner, Duration.ofMillis(dice.among(200, 500, 1200)), () -> {
             if (dice.chance(0.02) && source.history().size() > 1) {
                 new SourceReads(cluster, owner).readFromADeposedSequencer(writer);
+            } else if (dice.chance(0.03)) {
+                new UnrecordedReads(cluster, owner).readWhatIsTakenBack(writer);
             } else {
                 writer.step();
             }
@@ -269,6 +271,8 @@ public final class RandomRun {
             Client analyst = user("analyst-" + i);
             repeat(analyst, Duration.ofMillis(700), new SourceReads(cluster, analyst)::step);
         }
+        Client desk = user("desk");
+        repeat(desk, Duration.ofMillis(700), new UnrecordedReads(cluster, desk)::step);
         return writer;
     }
 

@@ -164,7 +164,11 @@ public record SnapshotsFollowed(
             SnapshotInstants.Place place =
                     SnapshotInstants.place(draft.snapshots, used, step.snapshot, distance, draft.timeMillis);
             draft.instant = place.instant();
-            apply(draft, step, place.named());
+            apply(
+                    draft,
+                    step,
+                    place.named(),
+                    SnapshotInstants.formerName(draft.snapshots, step.snapshot, distance, place.instant()));
             instants.add(draft.instant);
             used = draft.instant;
         }
@@ -243,7 +247,7 @@ public record SnapshotsFollowed(
                 doubted.key));
     }
 
-    private void apply(Draft draft, Step step, boolean named) {
+    private void apply(Draft draft, Step step, boolean named, long formerName) {
         // A snapshot's deletes may reach its own files.
         long foldedThrough = unappliedKey == null && deletes == null ? draft.instant : draft.instant - 1;
         long firstNewFile = draft.files.nextId();
@@ -283,7 +287,15 @@ public record SnapshotsFollowed(
         }
         draft.snapshots = draft.snapshots.plus(
                 draft.instant,
-                new Snapshot(draft.instant, snapshot.id(), snapshot.parentId(), time, draft.instant, Map.of(), named));
+                new Snapshot(
+                        draft.instant,
+                        snapshot.id(),
+                        snapshot.parentId(),
+                        time,
+                        draft.instant,
+                        Map.of(),
+                        named,
+                        formerName));
         draft.note(
                 Event.Kind.SNAPSHOT,
                 snapshot.operation() + " " + snapshot.id(),

@@ -12,6 +12,7 @@ import java.util.Map;
  * @param lastWrite the latest commit up to here, which is this instant unless it is a compaction
  * @param summary what the writer said about it
  * @param named see {@link SnapshotInstants}
+ * @param formerName an earlier instant that reads may have given it, or 0
  */
 public record Snapshot(
         long instant,
@@ -20,12 +21,13 @@ public record Snapshot(
         long timeMillis,
         long lastWrite,
         Map<String, String> summary,
-        @Since(6) boolean named) {
+        @Since(6) boolean named,
+        @Since(6) long formerName) {
     private static final Map<String, String> UNRECORDED = Map.of("recorded", "false");
 
     public Snapshot(
             long instant, long id, long parentId, long timeMillis, long lastWrite, Map<String, String> summary) {
-        this(instant, id, parentId, timeMillis, lastWrite, summary, false);
+        this(instant, id, parentId, timeMillis, lastWrite, summary, false, 0);
     }
 
     public Snapshot {
@@ -35,7 +37,7 @@ public record Snapshot(
 
     /** For a state that one server has worked out for its reads, and that is never stored. */
     Snapshot asUnrecorded() {
-        return new Snapshot(instant, id, parentId, timeMillis, lastWrite, UNRECORDED, named);
+        return new Snapshot(instant, id, parentId, timeMillis, lastWrite, UNRECORDED, named, formerName);
     }
 
     @SuppressWarnings("ReferenceEquality")

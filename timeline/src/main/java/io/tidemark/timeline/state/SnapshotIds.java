@@ -53,7 +53,14 @@ public final class SnapshotIds {
     /** Tells what the table held at a retained instant from what it held at that instant before a restore. Never 0. */
     public static long fingerprintAt(TableState state, long instant) {
         Map.Entry<Long, Snapshot> inForce = state.snapshots().floorEntry(instant);
-        return inForce == null ? LOWEST : fingerprint(state, inForce.getValue());
+        if (inForce == null) {
+            return LOWEST;
+        }
+        Snapshot stored = inForce.getValue();
+        // A read may have had it before its record, which alone fixes its time and its place.
+        return fingerprint(
+                state,
+                stored.named() || stored.formerName() > 0 ? new Snapshot(0, stored.id(), 0, 0, 0, Map.of()) : stored);
     }
 
     /** Clients keep these, so the formula is part of the stored format. */

@@ -328,7 +328,8 @@ public record TableState(
         return index;
     }
 
-    public void checkReadable(long at) {
+    public void checkReadable(long named) {
+        long at = SnapshotInstants.resolve(this, named);
         if (at > instant || at < 0) {
             throw ErrorCode.INVALID.error(
                     "Invalid instant " + at + ": the latest of table '" + name() + "' is " + instant);

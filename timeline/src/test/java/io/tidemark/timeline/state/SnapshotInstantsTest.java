@@ -37,16 +37,23 @@ class SnapshotInstantsTest {
     }
 
     @Test
-    void anInstantThatOtherRecordsHavePassedIsExpiredAndNeverAnotherSnapshots() {
+    void anInstantThatOtherRecordsHavePassedStillStandsForItsSnapshot() {
         List<Long> named = List.of(
                 follow(first, 2, 1).instant(), follow(follow(first, 2, 1), 3, 1).instant());
         TableState passed = withOtherRecords(first, 3000);
         assertThat(SnapshotInstants.mayNameNext(passed)).isFalse();
         assertExpired(passed, named.getFirst());
+        assertThat(SnapshotInstants.mayAwaitItsSnapshot(passed, named.getFirst()))
+                .isTrue();
 
         TableState late = follow(follow(passed, 2, 1), 3, 1);
 
-        named.forEach(instant -> assertExpired(late, instant));
+        named.forEach(late::checkReadable);
+        assertThat(named.stream()
+                        .map(instant -> late.snapshots().get(SnapshotInstants.resolve(late, instant)))
+                        .map(Snapshot::id))
+                .containsExactly(2L, 3L);
+        assertExpired(late, follow(first, 7, 1).instant());
         assertThat(SnapshotInstants.mayNameNext(late)).isTrue();
     }
 
@@ -58,6 +65,22 @@ class SnapshotInstantsTest {
         assertExpired(other, follow(first, 2, 1).instant());
         assertExpired(other, follow(first, 9, SnapshotInstants.REACH).instant());
         other.checkReadable(other.instant() - 1);
+    }
+
+    @Test
+    void aRestartKeepsTheInstantsThatReadsGaveOutAndNoLaterOnes() {
+        TableState read = first;
+        TableState restarted = apply(first, new Fenced("server", first.instant(), NOW_MILLIS * 1000 - 100_000_000));
+        for (int id = 2; id < 2 + SnapshotInstants.REACH + 2; id++) {
+            read = follow(read, id, 1);
+            restarted = follow(restarted, id, 1);
+            if (id < 2 + SnapshotInstants.REACH) {
+                assertThat(SnapshotInstants.resolve(restarted, read.instant())).isEqualTo(restarted.instant());
+                restarted.checkReadable(read.instant());
+            } else {
+                assertExpired(restarted, read.instant());
+            }
+        }
     }
 
     @Test

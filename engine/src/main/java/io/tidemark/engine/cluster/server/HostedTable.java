@@ -25,6 +25,7 @@ import io.tidemark.engine.verify.BoardSurveyors;
 import io.tidemark.engine.verify.SourceVerdict;
 import io.tidemark.engine.verify.Surveyors;
 import io.tidemark.format.tail.FreshHashes;
+import io.tidemark.store.ObjectStore;
 import io.tidemark.store.health.Standing;
 import io.tidemark.store.health.StoreHealth;
 import io.tidemark.store.health.StoreTrouble;
@@ -192,6 +193,26 @@ final class HostedTable implements TableSource {
         return source.oldestInstantWithin(lag);
     }
 
+    @Override
+    public TableState ofSource(Duration lag, Runnable meanwhile) {
+        return source.followed() ? source.latest(lag, meanwhile) : TableSource.super.ofSource(lag, meanwhile);
+    }
+
+    @Override
+    public TableState knownOfSource() {
+        return source.known();
+    }
+
+    @Override
+    public TableState freshThrough(long instant) {
+        return source.freshThrough(instant);
+    }
+
+    @Override
+    public ObjectStore withUnrecorded(ObjectStore store) {
+        return source.withUnrecorded(store);
+    }
+
     TableReader reader() {
         return reader;
     }
@@ -250,7 +271,7 @@ final class HostedTable implements TableSource {
     public boolean settle(long instant, boolean atAnyCost) {
         try {
             Settle settle = new Settle(instant, atAnyCost);
-            return !notWorthAWait(settle) && execute(settle) > 0;
+            return !notWorthAWait(settle) && source.awaitRecordBriefly(instant) && execute(settle) > 0;
         } catch (TidemarkException e) {
             LOG.debug("A read goes on without settling: {}", e.getMessage());
             return false;

@@ -55,15 +55,28 @@ final class OverwriteChecks {
         }
     }
 
-    /** Steady reads do not wait for a check, and the first after a pause does. */
     private boolean isWrong(TableState table) {
+        awaitCheck(beginIfDue(table));
+        return isKnownWrong(table);
+    }
+
+    /** Steady reads do not wait for a check, and the first after a pause does. Returns what to wait for. */
+    synchronized CompletableFuture<?> beginIfDue(TableState table) {
         Duration overdue = scheduler.since(dueNanos);
         if (check.isDone() && !overdue.isNegative()) {
             check = scheduler.start(() -> check(table));
             if (overdue.compareTo(SHORTEST_GAP) >= 0) {
-                scheduler.awaitDone(check, PATIENCE);
+                return check;
             }
         }
+        return CompletableFuture.completedFuture(true);
+    }
+
+    void awaitCheck(CompletableFuture<?> begun) {
+        scheduler.awaitDone(begun, PATIENCE);
+    }
+
+    boolean isKnownWrong(TableState table) {
         return wrongSnapshot == table.snapshots().lastKey();
     }
 

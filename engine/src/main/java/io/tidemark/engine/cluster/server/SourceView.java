@@ -9,15 +9,18 @@ import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.command.FollowCommand.GoOnCatchingUp;
 import io.tidemark.engine.follow.Findings;
 import io.tidemark.engine.follow.Follower;
+import io.tidemark.engine.follow.Overlay;
 import io.tidemark.engine.follow.SourceComparison;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.engine.verify.SourceVerdict;
 import io.tidemark.format.schema.Column;
 import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -30,6 +33,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -46,18 +50,32 @@ public final class SourceView {
 
     private static final Duration USUAL_CATCH_UP = Duration.ofMillis(200);
 
+    /** A read that has not found the latest state by then asks the follower too, whose way to the source may be better. */
+    private static final Duration HEAD_START_OF_A_LOOK = Duration.ofSeconds(2);
+
     private static final int IDLE_TIMES_AFTER_A_READ = 60;
     private static final int MOST_INSTANTS_REMEMBERED = 1024;
+
+    /** A state had all that the source had acknowledged at that moment. */
+    private record Reached(long snapshot, Moment began) {}
 
     private final Host host;
     private final HostedTable table;
     private final Scheduler scheduler;
     private final SharedRuns<Long> catchUps;
+    private final SourceLooks looks;
+
+    /** A run only begins the search, so that one which reads a commit's files does not hold up the next look. */
+    private final SharedRuns<CompletableFuture<TableState>> latest;
     /** When the last catching up that succeeded here began. */
     private volatile @Nullable Moment caughtUp;
 
-    /** The same for each of the last instants that it reached. */
-    private final NavigableMap<Long, Moment> reachedAt = new ConcurrentSkipListMap<>();
+    private volatile long reachedInstant;
+
+    /** By instant, the last states that catching up or a look has reached. */
+    private final NavigableMap<Long, Reached> reachedAt = new ConcurrentSkipListMap<>();
+
+    private final AtomicReference<@Nullable Reached> lastReached = new AtomicReference<>();
 
     private volatile boolean foundUnguessed;
 
@@ -70,6 +88,153 @@ public final class SourceView {
         this.scheduler = host.node().scheduler();
         this.doubts = host.migrations().doubts(host.node(), new Means());
         this.catchUps = new SharedRuns<>(scheduler, GAP_OF_CATCH_UPS, this::askToCatchUp);
+        this.looks = new SourceLooks(host.node(), table, this::beginCatchUp);
+        this.latest = new SharedRuns<>(scheduler, GAP_OF_CATCH_UPS, this::beginToFindLatest);
+    }
+
+    /** See {@link TableSource#ofSource}. */
+    TableState latest(Duration maxLag, Runnable meanwhile) {
+        if (maxLag.isPositive() && lastReached.get() instanceof Reached last) {
+            Duration lag = last.began.age(scheduler);
+            if (lag.compareTo(maxLag) < 0
+                    && having(last.snapshot, table.within(maxLag)).orElse(null) instanceof TableState recent) {
+                if (lag.multipliedBy(2).compareTo(maxLag) > 0) {
+                    // If it fails, a later read waits for one of its own, and gets the error.
+                    var unused = latest.next();
+                }
+                return recent;
+            }
+        }
+        CompletableFuture<TableState> found = beginLatest();
+        meanwhile.run();
+        return awaitIdly(found);
+    }
+
+    private Optional<TableState> having(long snapshot, TableState recorded) {
+        return recorded.snapshots().ceilingKey(snapshot) != null
+                ? Optional.of(recorded)
+                : looks.withNamed(recorded, snapshot);
+    }
+
+    TableState known() {
+        return looks.known();
+    }
+
+    /** See {@link TableSource#freshThrough}. */
+    TableState freshThrough(long instant) {
+        TableState recorded = table.fresh();
+        if (!SnapshotInstants.mayAwaitItsSnapshot(recorded, instant)) {
+            return recorded;
+        }
+        return looks.withNamed(recorded, instant)
+                .or(() -> Optional.of(latest(Duration.ZERO, () -> {}))
+                        .filter(state -> state.snapshots().containsKey(SnapshotInstants.resolve(state, instant))))
+                .orElseGet(() -> {
+                    catchUp();
+                    return table.fresh();
+                });
+    }
+
+    /** For work that needs the log to have an instant which a read may have named. */
+    public void awaitRecord(long instant) {
+        if (SnapshotInstants.mayAwaitItsSnapshot(table.known(), instant)
+                && SnapshotInstants.mayAwaitItsSnapshot(table.fresh(), instant)) {
+            catchUp();
+        }
+    }
+
+    /** Whether the log has the instant, or gets it in a moment. */
+    boolean awaitRecordBriefly(long instant) {
+        return awaitRecord(instant, HEAD_START_OF_A_LOOK);
+    }
+
+    private boolean awaitRecord(long instant, Duration patience) {
+        if (!SnapshotInstants.mayAwaitItsSnapshot(table.known(), instant)) {
+            return true;
+        }
+        scheduler.awaitDone(catchUps.next(), patience);
+        return reachedInstant >= instant;
+    }
+
+    /** Returns whether the log lacked a snapshot that this server's reads have had, and has it now. */
+    public boolean awaitRecordsOfReads() {
+        long read = looks.known().instant();
+        return read > table.known().instant() && awaitRecord(read, Follower.PATIENCE);
+    }
+
+    ObjectStore withUnrecorded(ObjectStore store) {
+        return looks.withUnrecorded(store);
+    }
+
+    /** For an instant that has just been read. */
+    private TableState stateWith(long instant) {
+        TableState recorded = table.known();
+        return SnapshotInstants.mayAwaitItsSnapshot(recorded, instant)
+                ? looks.withNamed(recorded, instant).orElseGet(() -> freshThrough(instant))
+                : recorded;
+    }
+
+    private CompletableFuture<TableState> beginToFindLatest() {
+        Moment start = Moment.now(scheduler);
+        TableState known = table.known();
+        if (!Overlay.mayServe(known) || !doubts.areRight(known, known.instant())) {
+            return scheduler.fork(() -> afterFollower(catchUps.next()));
+        }
+        CompletableFuture<Optional<TableState>> own =
+                scheduler.fork(() -> SourceLooks.attempt(() -> lookUnlessWrong(known)));
+        return scheduler.fork(() -> ownOrFollowers(own, start));
+    }
+
+    private Optional<TableState> lookUnlessWrong(TableState known) {
+        Optional<OverwriteChecks> checks = overwriteChecksOf(known);
+        Optional<CompletableFuture<?>> begun = checks.map(each -> each.beginIfDue(known));
+        Optional<TableState> found = looks.fresh();
+        checks.ifPresent(each -> each.awaitCheck(begun.orElseThrow()));
+        return found.filter(_ -> checks.filter(each -> each.isKnownWrong(known)).isEmpty());
+    }
+
+    private TableState ownOrFollowers(CompletableFuture<Optional<TableState>> own, Moment start) {
+        CompletableFuture<TableState> succeeded = new CompletableFuture<>();
+        var unused = own.thenAccept(found -> found.ifPresent(succeeded::complete));
+        if (scheduler.awaitDone(own, HEAD_START_OF_A_LOOK)
+                && scheduler.await(own).orElse(null) instanceof TableState state) {
+            return reached(state, start);
+        }
+        CompletableFuture<Long> followed = catchUps.next();
+        scheduler.await(CompletableFuture.anyOf(succeeded, followed).handle((_, _) -> true));
+        if (followed.isCompletedExceptionally()) {
+            scheduler.awaitDone(own, Follower.PATIENCE.minus(start.age(scheduler)));
+        }
+        return succeeded.isDone() ? reached(succeeded.resultNow(), start) : afterFollower(followed);
+    }
+
+    private TableState afterFollower(CompletableFuture<Long> followed) {
+        scheduler.await(followed);
+        return table.fresh();
+    }
+
+    private TableState reached(TableState state, Moment start) {
+        noteReached(state.instant(), state.snapshots().lastKey(), start);
+        if (state.recordedThrough() == state.instant()) {
+            noteCaughtUp(state.instant(), start);
+        }
+        return state;
+    }
+
+    private void noteReached(long instant, long snapshot, Moment start) {
+        Reached reached = new Reached(snapshot, start);
+        reachedAt.put(instant, reached);
+        if (reachedAt.size() > MOST_INSTANTS_REMEMBERED) {
+            reachedAt.pollFirstEntry();
+        }
+        lastReached.updateAndGet(other -> other != null && other.began.nanos() - start.nanos() > 0 ? other : reached);
+    }
+
+    private synchronized void noteCaughtUp(long instant, Moment start) {
+        reachedInstant = Math.max(reachedInstant, instant);
+        if (!(caughtUp instanceof Moment other) || start.nanos() - other.nanos() >= 0) {
+            caughtUp = start;
+        }
     }
 
     public boolean followed() {
@@ -89,9 +254,14 @@ public final class SourceView {
         }
     }
 
-    /** For a caller that may not wait until the end. Others share the result, so it must not be cancelled. */
+    /** For a caller that does not wait. Others share the result, so it must not be cancelled. */
     public CompletableFuture<?> beginCatchUp() {
         return catchUps.next();
+    }
+
+    /** A state with every commit that the source acknowledged before the call, for a caller that may not wait until the end. */
+    public CompletableFuture<TableState> beginLatest() {
+        return latest.next().thenCompose(state -> state);
     }
 
     /** After this, such a read has every commit that was acknowledged that long before the call. Steady reads never wait. */
@@ -108,21 +278,26 @@ public final class SourceView {
     }
 
     /** Reads of a table that is far behind would take the places and the memory of all others. */
-    private void awaitIdly(CompletableFuture<Long> run) {
+    private <T> T awaitIdly(CompletableFuture<T> run) {
         if (!scheduler.awaitDone(run, USUAL_CATCH_UP)) {
             scheduler.idle(() -> scheduler.await(run));
         }
-        scheduler.await(run);
+        return scheduler.await(run);
     }
 
     /** By the last catching up here, or 0. */
     long reachedInstant() {
-        return reachedAt.lastEntry() instanceof Map.Entry<Long, Moment> last ? last.getKey() : 0;
+        return reachedInstant;
     }
 
     long oldestInstantWithin(Duration lag) {
+        TableState known = table.known();
         return reachedAt.entrySet().stream()
-                .filter(reached -> reached.getValue().age(scheduler).compareTo(lag) < 0)
+                .filter(reached -> reached.getValue().began.age(scheduler).compareTo(lag) < 0)
+                // The log may have passed the instant of a snapshot that it never got.
+                .filter(reached -> reached.getKey() > known.instant()
+                        || known.snapshots().ceilingKey(reached.getValue().snapshot) instanceof Long recorded
+                                && recorded <= reached.getKey())
                 .mapToLong(Map.Entry::getKey)
                 .findFirst()
                 .orElse(Long.MAX_VALUE);
@@ -130,11 +305,20 @@ public final class SourceView {
 
     /** A retained instant that holds the rows of one of the source's snapshots. */
     public long instantOf(long snapshotId) {
+        return instantOf(snapshotId, false);
+    }
+
+    /** The same for a lookup or a scan, which need not wait until the log has it. */
+    public long instantToRead(long snapshotId) {
+        return instantOf(snapshotId, true);
+    }
+
+    private long instantOf(long snapshotId, boolean mayBeUnrecorded) {
         if (!followed()) {
             throw ErrorCode.INVALID.error(
                     "Invalid snapshot_id: table '" + table.fresh().name() + "' follows no other table. Give at.");
         }
-        long instant = findInstant(snapshotId)
+        long instant = findInstant(snapshotId, mayBeUnrecorded)
                 .orElseThrow(
                         () -> ErrorCode.EXPIRED.error(
                                 "Table '" + table.known().name() + "' has no snapshot " + snapshotId
@@ -162,14 +346,17 @@ public final class SourceView {
         }
     }
 
-    private Optional<Long> findInstant(long snapshotId) {
+    private Optional<Long> findInstant(long snapshotId, boolean mayBeUnrecorded) {
         awaitLookIfMisread();
         Predicate<Snapshot> wanted = snapshot -> snapshot.id() == snapshotId && snapshotId != SourceSnapshot.NO_ID;
-        return lastInstant(wanted)
+        return lastInstant(table.fresh(), wanted)
                 .filter(_ -> !Following.lacksDeletes(table.known()))
                 .or(() -> {
+                    if (mayBeUnrecorded) {
+                        return lastInstant(awaitIdly(beginLatest()), wanted);
+                    }
                     catchUp();
-                    return lastInstant(wanted);
+                    return lastInstant(table.fresh(), wanted);
                 });
     }
 
@@ -199,10 +386,10 @@ public final class SourceView {
         if (!followed()) {
             return Optional.empty();
         }
-        TableState state = table.known();
+        TableState state = stateWith(instant);
         state.checkReadable(instant);
         doubts.requireNoDifference(state, instant);
-        return Optional.ofNullable(state.snapshots().floorEntry(instant))
+        return Optional.ofNullable(state.snapshots().floorEntry(SnapshotInstants.resolve(state, instant)))
                 .map(entry -> entry.getValue().id())
                 .filter(id -> id != SourceSnapshot.NO_ID);
     }
@@ -224,14 +411,15 @@ public final class SourceView {
      */
     public void requireSameColumns(
             long instant, boolean bySnapshot, @Nullable List<String> columns, @Nullable String index) {
-        TableState state = table.known();
+        TableState state = stateWith(instant);
         if (!(state.following() instanceof Following following)
                 || following.reuses().isEmpty()) {
             return;
         }
         List<Column> searched =
                 index == null ? List.of() : state.index(index).spec().terms().sources();
-        long snapshot = Objects.requireNonNullElse(state.snapshots().floorKey(instant), 0L);
+        long snapshot =
+                Objects.requireNonNullElse(state.snapshots().floorKey(SnapshotInstants.resolve(state, instant)), 0L);
         if (following.reuses().get(Following.OTHER_VALUES) instanceof Following.Reuse outdated
                 && snapshot <= outdated.lastSnapshot()) {
             throw ErrorCode.EXPIRED.error("Instant " + instant + " has expired: the source of table '" + state.name()
@@ -279,8 +467,8 @@ public final class SourceView {
 
     /** The next read should then not have to load the table. */
     boolean wasReadLately() {
-        return sinceCatchingUp(Duration.ofMillis(host.node().settings().idleMillis() * IDLE_TIMES_AFTER_A_READ))
-                .isPresent();
+        return lastReached.get() instanceof Reached last
+                && last.began.age(scheduler).toMillis() < host.node().settings().idleMillis() * IDLE_TIMES_AFTER_A_READ;
     }
 
     private Optional<Duration> sinceCatchingUp(Duration longest) {
@@ -307,7 +495,8 @@ public final class SourceView {
     /** Whether the table has other rows at a snapshot than the source has now, and will be mended. Empty if either lacks it. */
     public Optional<Boolean> differsFrom(long snapshotId) {
         catchUp();
-        return lastInstant(snapshot -> snapshot.id() == snapshotId).flatMap(this::differsAt);
+        return lastInstant(table.fresh(), snapshot -> snapshot.id() == snapshotId)
+                .flatMap(this::differsAt);
     }
 
     private Optional<Boolean> differsAt(long instant) {
@@ -344,10 +533,16 @@ public final class SourceView {
 
     private void requireNoOverwrite(long reached) {
         TableState known = table.known();
+        overwriteChecksOf(known)
+                .ifPresent(checks ->
+                        checks.awaitNoDifference(known.instant() < reached ? table.fresh() : known, table::fresh));
+    }
+
+    private synchronized Optional<OverwriteChecks> overwriteChecksOf(TableState known) {
         if (!(known.following() instanceof Following following)
                 || following.position() == null
                 || Following.lacksDeletes(known)) {
-            return;
+            return Optional.empty();
         }
         if (overwrites == null) {
             overwrites = host.node()
@@ -356,9 +551,7 @@ public final class SourceView {
                     .map(watch -> new OverwriteChecks(scheduler, watch, state -> differsAt(state.instant())))
                     .orElse(null);
         }
-        if (overwrites != null) {
-            overwrites.awaitNoDifference(known.instant() < reached ? table.fresh() : known, table::fresh);
-        }
+        return Optional.ofNullable(overwrites);
     }
 
     private Optional<Findings> compareAndMend(long instant, Function<TableState, Optional<Findings>> compare) {
@@ -393,6 +586,10 @@ public final class SourceView {
     void explainLostFile(String location) {
         if (followed() && Locations.isUri(location)) {
             try {
+                // The follower can expire only what it has recorded.
+                if (looks.forget()) {
+                    awaitIdly(catchUps.next());
+                }
                 ask(new FollowCommand.ExplainLostFile(location));
             } catch (TidemarkException e) {
                 throw e.code() == ErrorCode.NOT_READY
@@ -402,15 +599,12 @@ public final class SourceView {
         }
     }
 
-    private Optional<Long> lastInstant(Predicate<Snapshot> wanted) {
-        TableState state = table.fresh();
+    private static Optional<Long> lastInstant(TableState state, Predicate<Snapshot> wanted) {
         return state.snapshots().descendingMap().values().stream()
                 .filter(wanted)
                 .filter(snapshot -> !Following.hasLost(state, snapshot.instant()))
                 .findFirst()
-                .map(snapshot ->
-                        Objects.requireNonNullElse(state.snapshots().higherKey(snapshot.instant()), state.instant() + 1)
-                                - 1);
+                .map(snapshot -> SnapshotInstants.toRead(state, snapshot.instant()));
     }
 
     private long askToCatchUp() {
@@ -418,11 +612,10 @@ public final class SourceView {
         long reached = instantIfRestingAndCurrent().orElseGet(this::awaitFollower);
         long instant = doubts.awaitLatest(table.known(), reached, table::fresh);
         requireNoOverwrite(instant);
-        reachedAt.put(instant, start);
-        caughtUp = start;
-        if (reachedAt.size() > MOST_INSTANTS_REMEMBERED) {
-            reachedAt.pollFirstEntry();
-        }
+        TableState known = table.known();
+        TableState state = known.instant() < instant ? table.fresh() : known;
+        noteReached(instant, Objects.requireNonNullElse(state.snapshots().floorKey(instant), 0L), start);
+        noteCaughtUp(instant, start);
         return instant;
     }
 

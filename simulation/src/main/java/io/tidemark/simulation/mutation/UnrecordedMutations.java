@@ -1,0 +1,73 @@
+package io.tidemark.simulation.mutation;
+
+import java.util.List;
+
+/** The rules of reading a source's snapshots before they are recorded. */
+final class UnrecordedMutations {
+    private static final String PASSED = "UnrecordedSnapshotsTest#oneWhoseInstantOtherRecordsPass*";
+    private static final String TAKEN_BACK = "UnrecordedSnapshotsTest#oneThatIsTakenBack*";
+
+    static final List<Mutation> ALL = List.of(
+            new Mutation(
+                            "name-kept-free",
+                            "No other record takes an instant that a read may have given to a snapshot",
+                            "Let records take every instant",
+                            new Edit("SnapshotInstants", "from % BLOCK < HALF &&", "false &&"))
+                    .shownBy(PASSED),
+            new Mutation(
+                            "name-beyond-reach",
+                            "A snapshot that cannot have its instant passes all that reads may have given out",
+                            "Record it at the next free one",
+                            new Edit("SnapshotInstants", "free = Math.max(free, endOfReach(last.getKey()));", ""))
+                    .after(new Edit("SnapshotInstants", "sum.getValue() % (HALF / 2) * 2", "0"))
+                    .shownBy(PASSED),
+            new Mutation(
+                            "name-former",
+                            "An instant that other records have passed still stands for its snapshot",
+                            "Let it expire",
+                            new Edit(
+                                    "SnapshotInstants",
+                                    "later.formerName() == instant ? later.instant() : instant",
+                                    "instant"))
+                    .shownBy(PASSED),
+            new Mutation(
+                            "name-unused",
+                            "An instant whose snapshot was not recorded there is expired",
+                            "Read the snapshot before it",
+                            new Edit("TableState", "SnapshotInstants.isUnusedName(this, at)", "false"))
+                    .shownBy(TAKEN_BACK),
+            new Mutation(
+                            "name-recorded",
+                            "A snapshot is recorded at the instant that reads have given it",
+                            "Let that depend on the records before it",
+                            new Edit(
+                                    "SnapshotInstants",
+                                    "nameAfter(last.getKey(), next, distance, timeMillis)",
+                                    "nameAfter(used, next, distance, timeMillis)"))
+                    .shownBy("UnrecordedSnapshotsTest#theirInstantsAndPages*"),
+            new Mutation(
+                            "unrecorded-removal",
+                            "A run is left out of lookups only for removals that the log has",
+                            "Remember those of unrecorded snapshots too",
+                            new Edit(
+                                    "RunLives", "removedAt > recorded ? DataFile.NOT_REMOVED : removedAt", "removedAt"),
+                            new Edit("RunLives", "file.removedAt() > state.recordedThrough()", "!file.removed()"))
+                    .shownBy(TAKEN_BACK),
+            new Mutation(
+                            "unrecorded-keys",
+                            "The tail that all reads share holds only recorded commits",
+                            "Add the keys of unrecorded snapshots to it",
+                            new Edit(
+                                    "TableViews", "recorded = state.recordedThrough();", "recorded = state.instant();"))
+                    .shownBy(PASSED),
+            new Mutation(
+                    "unrecorded-lag",
+                    "A read that accepts a lag counts it from when the last look began",
+                    "Count it from when the snapshots had been read",
+                    new Edit(
+                            "SourceView",
+                            "state.snapshots().lastKey(), start);",
+                            "state.snapshots().lastKey(), Moment.now(scheduler));")));
+
+    private UnrecordedMutations() {}
+}

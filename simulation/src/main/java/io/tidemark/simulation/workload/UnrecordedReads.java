@@ -1,0 +1,163 @@
+package io.tidemark.simulation.workload;
+
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.lookup.LatestRead;
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.simulation.check.Oracle;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.model.Reply;
+import io.tidemark.simulation.model.TableModel;
+import io.tidemark.simulation.source.ModelSource;
+import io.tidemark.simulation.source.SourceWriter;
+import io.tidemark.simulation.world.Dice;
+import io.tidemark.simulation.world.RarePath;
+import io.tidemark.simulation.world.Violation;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.SnapshotInstants;
+import io.tidemark.timeline.state.SourceSnapshot;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** An analyst whose reads do not wait for the follower. The instant that such a read names must never give other rows. */
+final class UnrecordedReads {
+    private static final Duration FOLLOWER_SEES_NOTHING_FOR = Duration.ofSeconds(3);
+
+    private record Page(Reply reply, long snapshot) {}
+
+    private final Cluster cluster;
+    private final Client client;
+    private final ModelSource source;
+    private final Dice dice;
+    private final Oracle oracle;
+
+    UnrecordedReads(Cluster cluster, Client client) {
+        this.cluster = cluster;
+        this.client = client;
+        this.source = cluster.source();
+        this.dice = cluster.world().dice();
+        this.oracle = cluster.oracle();
+    }
+
+    void step() {
+        read(() -> client.process().sleep(dice.millis(0, 1500)));
+    }
+
+    /** Other servers see a snapshot that the source takes back before the follower can. */
+    void readWhatIsTakenBack(SourceWriter writer) {
+        source.blind(cluster.sequencer().process(), FOLLOWER_SEES_NOTHING_FOR);
+        Runnable takeBack = writer.markForRollback();
+        writer.step();
+        read(() -> {
+            takeBack.run();
+            writer.step();
+            source.expireAllBut(2);
+            client.process().sleep(FOLLOWER_SEES_NOTHING_FOR.multipliedBy(2));
+        });
+    }
+
+    private void read(Runnable beforeReadingAgain) {
+        TableState state = oracle.state();
+        List<Index> ready =
+                state.indexes().values().stream().filter(Index::ready).toList();
+        Index index = ready.isEmpty() || dice.chance(0.2) ? null : dice.oneOf(ready);
+        Question question = index == null ? null : Question.random(dice, oracle.model(), state.schema(), index);
+        Duration maxLag = Duration.ofMillis(dice.among(0, 0, 0, 300, 2_000));
+        int oldest = source.placeInHistory(
+                maxLag.isZero() ? maxLag : maxLag.plus(cluster.faults().uncountedTime()));
+        ReadOptions options = ReadOptions.LATEST.upToSource();
+        options = dice.chance(0.3) ? options.withLimit(dice.between(2, 20)) : options;
+        Page first = null;
+        try {
+            first = ask(question, options.withMaxLag(maxLag));
+            long snapshot = first.snapshot;
+            List<Long> allowed =
+                    source.history().subList(oldest, source.history().size());
+            Violation.unless(
+                    allowed.contains(snapshot),
+                    () -> "A read gave the source's snapshot " + snapshot + ", and not one of " + allowed);
+            cluster.world().reachIf(first.reply.instant() > oracle.state().instant(), RarePath.READ_AHEAD_OF_THE_LOG);
+            checkWithLaterPages(question, options, first, snapshot);
+            beforeReadingAgain.run();
+            ReadOptions again = options.withAt(first.reply.instant());
+            checkWithLaterPages(question, again, ask(question, again), snapshot);
+        } catch (TidemarkException e) {
+            if (!isTrue(e, state, index, first)) {
+                throw e;
+            }
+        }
+    }
+
+    private Page ask(@Nullable Question question, ReadOptions options) {
+        return client.ask("read with no follower", (server, _) -> {
+            TableReader reader = server.reader(Cluster.TABLE);
+            Reply reply =
+                    Reply.drain(question == null ? reader.scan(options) : question.ask(reader, options), () -> {});
+            try {
+                return new Page(
+                        reply,
+                        server.source(Cluster.TABLE).snapshotAt(reply.instant()).orElse(SourceSnapshot.NO_ID));
+            } catch (TidemarkException e) {
+                throw options.namedInstant() == null ? LatestRead.failure(e) : e;
+            }
+        });
+    }
+
+    private void checkWithLaterPages(@Nullable Question question, ReadOptions options, Page first, long snapshot) {
+        long instant = first.reply.instant();
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        for (Page page = first; page != null; ) {
+            long found = page.snapshot;
+            Violation.unless(
+                    found == snapshot,
+                    () -> "Instant " + instant + " gave the snapshots " + snapshot + " and " + found);
+            rows.addAll(page.reply.rows());
+            page = page.reply
+                    .nextPage()
+                    .map(next -> ask(question, options.withAfter(next)))
+                    .orElse(null);
+        }
+        TableModel model = oracle.model().with(instant, snapshot, source.rowsOf(snapshot));
+        if (question == null) {
+            model.check("a scan", instant, _ -> true, rows);
+        } else {
+            question.check(model, new Reply(instant, rows, first.reply.stats(), Optional.empty()));
+        }
+    }
+
+    private boolean isTrue(TidemarkException error, TableState before, @Nullable Index index, @Nullable Page first) {
+        TableState now = oracle.state();
+        boolean indexWent = index != null
+                && oracle.anyStateSince(
+                        before.instant(),
+                        state -> !(state.indexes().get(index.id()) instanceof Index same && same.ready()));
+        return switch (error.code()) {
+            case EXPIRED -> first != null && isGone(first, now);
+            // An odd worker may be the only one left, and then its word is all there is.
+            case NOT_READY, NOT_FOUND, INVALID -> indexWent || oracle.explains(error);
+            default -> oracle.explains(error);
+        };
+    }
+
+    /** A snapshot that was read must get its instant, for as long as the source has all that leads up to it. */
+    private boolean isGone(Page first, TableState now) {
+        long instant = first.reply.instant();
+        if (SnapshotInstants.resolve(now, instant) < now.horizon()
+                || Following.hasLost(now, SnapshotInstants.resolve(now, instant))) {
+            return true;
+        }
+        cluster.world().reach(RarePath.NAMED_INSTANT_NEVER_RECORDED);
+        long before = oracle.model().snapshotAt(instant);
+        List<Long> history = source.history();
+        return !now.snapshots().containsKey(instant)
+                && !history.subList(history.indexOf(before), history.lastIndexOf(first.snapshot) + 1).stream()
+                        .allMatch(source::serves);
+    }
+}

@@ -1,0 +1,231 @@
+package io.tidemark.simulation.reports;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.cluster.server.TableDefinition;
+import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.engine.command.CreateIndex;
+import io.tidemark.engine.command.FollowCommand;
+import io.tidemark.engine.command.ReadPin;
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.simulation.Turns;
+import io.tidemark.simulation.model.Reply;
+import io.tidemark.simulation.source.ModelSource;
+import io.tidemark.simulation.source.ModelSources;
+import io.tidemark.simulation.source.SourceWriter;
+import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** Reads of snapshots that the follower has not recorded, because it cannot see them yet. */
+@SuppressWarnings("NullAway.Init")
+class UnrecordedSnapshotsTest {
+    private static final ReadOptions FRESH = ReadOptions.LATEST.upToSource();
+    private static final Condition ALL = new Condition.Range(null, null);
+    private static final Duration BLIND_FOR = Duration.ofSeconds(40);
+
+    private Turns turns;
+    private ModelSource source;
+    private SourceWriter writer;
+    private Turns.Node sequencer;
+    private Turns.Node reader;
+    private Worker worker;
+    private List<String> nextIds = List.of("a", "b", "c");
+
+    @Test
+    void theirInstantsAndPagesHoldOnEveryServerBeforeAndAfterTheyAreRecorded() {
+        tell(() -> {
+            writer.deleteEverywhere(List.of("a"));
+            append("d", "e");
+            Reply first = read(reader, FRESH.withLimit(2));
+            ReadOptions next = FRESH.withAfter(first.nextPage().orElseThrow());
+            assertThat(first.instant()).isGreaterThan(state().instant());
+            assertThat(idsIn(first)).containsExactly("b", "c");
+            append("f");
+
+            assertThat(idsIn(read(turns.startServer(), next))).containsExactly("d", "e");
+            awaitFollower();
+
+            assertThat(state().snapshots()).containsKey(first.instant());
+            assertThat(idsIn(read(sequencer, next))).containsExactly("d", "e");
+            assertThat(idsIn(read(reader, FRESH.withAt(first.instant())))).containsExactly("b", "c", "d", "e");
+        });
+    }
+
+    @Test
+    void oneThatIsTakenBackExpiresAndLeavesNoTraceInOtherReads() {
+        tell(() -> {
+            Runnable takeBack = writer.markForRollback();
+            writer.deleteEverywhere(List.of("a"));
+            append("d");
+            Reply gone = read(reader, FRESH);
+            writer.removeAllFiles();
+            assertThat(read(reader, FRESH).rows()).isEmpty();
+
+            takeBack.run();
+            writer.deleteEverywhere(List.of("b"));
+            source.expireAllBut(1);
+            awaitFollower();
+
+            assertThat(idsIn(gone)).containsExactly("b", "c", "d");
+            assertThat(idsIn(read(reader, FRESH))).containsExactly("a", "c");
+            assertExpired(gone.instant());
+        });
+    }
+
+    @Test
+    void oneWhoseInstantOtherRecordsPassKeepsIt() {
+        tell(() -> {
+            // The tail keeps these keys, and so would all that were added to it.
+            worker.close();
+            writer.deleteEverywhere(List.of("z"));
+            awaitFollower();
+            read(reader, FRESH);
+            blindFollower();
+            writer.deleteEverywhere(List.of("a"));
+            Reply page = read(reader, FRESH.withLimit(1));
+            long named = page.instant();
+            List<Reply> later = new ArrayList<>();
+            for (String id : List.of("e", "f", "g", "h")) {
+                append(id);
+                later.add(read(reader, FRESH));
+            }
+
+            while (state().instant() < named) {
+                assertThat(instantsOfOtherRecords(1024)).doesNotContain(named);
+                assertThat(state().snapshots().lastKey()).isLessThan(named);
+            }
+            awaitFollower();
+
+            assertThat(idsIn(read(reader, FRESH.withAfter(page.nextPage().orElseThrow()))))
+                    .containsExactly("c");
+            later.forEach(reply -> assertThat(read(reader, FRESH.withAt(reply.instant())))
+                    .extracting(Reply::instant, Reply::rows)
+                    .containsExactly(reply.instant(), reply.rows()));
+            assertThat(idsIn(read(reader, FRESH))).containsExactly("b", "c", "e", "f", "g", "h");
+        });
+    }
+
+    @Test
+    void theirMemoryIsGivenBackAndTheyCanStillBeRead() {
+        tell(() -> {
+            writer.deleteEverywhere(List.of("a"));
+            long named = read(reader, FRESH).instant();
+
+            turns.user().sleep(BLIND_FOR.dividedBy(2));
+
+            assertThat(state().instant()).isLessThan(named);
+            assertThat(reader.context().scheduler().heap().heldOf(HeapAccount.UNRECORDED))
+                    .isZero();
+            assertThat(idsIn(read(reader, FRESH.withAt(named)))).containsExactly("b", "c");
+        });
+    }
+
+    @Test
+    void withNoMemoryForThemAReadWaitsForTheFollower() {
+        tell(() -> {
+            turns.user().sleep(BLIND_FOR.minusSeconds(2));
+            Heap heap = reader.context().scheduler().heap();
+            heap.claim(HeapAccount.UNRECORDED).set(heap.sizeOf(HeapAccount.UNRECORDED));
+            writer.deleteEverywhere(List.of("a"));
+
+            Reply reply = read(reader, FRESH);
+
+            assertThat(idsIn(reply)).containsExactly("b", "c");
+            assertThat(reply.instant()).isLessThanOrEqualTo(state().instant());
+        });
+    }
+
+    private List<Long> instantsOfOtherRecords(int count) {
+        return turns.on(
+                sequencer.context(),
+                () -> sequencer
+                        .context()
+                        .scheduler()
+                        .map(
+                                Collections.nCopies(count, new ReadPin.Take()),
+                                count,
+                                take -> sequencer.server().execute("t", take)));
+    }
+
+    private void assertExpired(long instant) {
+        assertThatThrownBy(() -> read(reader, FRESH.withAt(instant)))
+                .isInstanceOfSatisfying(
+                        TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.EXPIRED));
+    }
+
+    private void append(String... ids) {
+        nextIds = List.of(ids);
+        writer.appendForNow();
+    }
+
+    private void blindFollower() {
+        source.blind(sequencer.context().scheduler(), BLIND_FOR);
+        turns.user().sleep(Duration.ofSeconds(1));
+    }
+
+    private void awaitFollower() {
+        turns.user().sleep(BLIND_FOR);
+        turns.on(sequencer.context(), () -> sequencer.server().execute("t", new FollowCommand.CatchUp()));
+    }
+
+    private TableState state() {
+        return turns.on(sequencer.context(), () -> sequencer.server().table("t"));
+    }
+
+    private Reply read(Turns.Node node, ReadOptions options) {
+        return turns.on(
+                node.context(), () -> Reply.drain(node.server().reader("t").lookup("id", _ -> ALL, options), () -> {}));
+    }
+
+    private static List<Object> idsIn(Reply reply) {
+        return reply.rows().stream()
+                .<Object>map(row -> Objects.requireNonNull(row.getFirst()))
+                .toList();
+    }
+
+    private void tell(Runnable script) {
+        Schema schema = Story.schema(List.of(), "id string", "leg long");
+        turns = new Turns(Turns.StoreKind.AWS)
+                .adjusting(node -> node.following(
+                        new ModelSources(source, node.scheduler(), turns.world().dice())));
+        source = new ModelSource(schema, turns.objects(), turns.world()::nanos);
+        writer = new SourceWriter(
+                source,
+                turns.world(),
+                () -> nextIds.stream().map(id -> Story.row(id, 1L)).toList());
+        turns.run(_ -> {
+            writer.appendForNow();
+            sequencer = turns.startServer();
+            worker = turns.startWorker(2);
+            turns.on(sequencer.context(), () -> {
+                sequencer.server().createTable(new TableDefinition("t", schema, Retention.DEFAULT));
+                sequencer.server().execute("t", new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID));
+                return sequencer
+                        .server()
+                        .execute("t", new CreateIndex(new IndexPlanned("r", "id", List.of("id"), Layout.SORTED, 0)));
+            });
+            while (!state().index("id").ready()) {
+                turns.user().sleep(Duration.ofSeconds(1));
+            }
+            reader = turns.startServer();
+            read(reader, FRESH);
+            blindFollower();
+            script.run();
+        });
+    }
+}
