@@ -15,3 +15,5 @@ A sequencer marks a slot if any of its puts is open, has failed or took 3 s when
 **Left.** Nodes of 0.5.0 would take a stub for damage, so this begins at level 6. A put can still land if the SDK repeated it unseen within 3 s while a proxy kept the first try, or if the server died within a round trip of a later slot, before its mark. The next thorough trim deletes it.
 
 **Tests.** `StalledPutTest.aPutThatIsOnItsWayCannotLandAfterAPurge` and the next, with the mutations `late-put-marked` and `lost-puts-marked`; `S3StoreTest.whatAStubHasReplaced…`.
+
+**Since then.** Marks and stubs are gone, with those tests. [The log by terms](../decisions/the-log-by-terms.md#late-puts) destroys the key of trimmed slots, which closes both windows. A put of a numbered log that is still on its way after the upgrade and a purge can land, as in 0.5.0.

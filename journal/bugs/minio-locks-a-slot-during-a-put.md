@@ -84,3 +84,5 @@ An outside test of that fix, with a proxy before MinIO, found four more. We have
 | `stores/95` | A slot, 20 bytes before its end | A purge has not ended, or gets 503, after about 75 s. | MinIO does not end that put after 30 s, and the trim waits for its lock. The proxy keeps its connection open, so a lost machine may be dropped sooner. |
 
 So we had struck a second stalled put from the known issues too soon.
+
+From level 6 on, [the log by terms](../decisions/the-log-by-terms.md) ends all four, and `stores/70`. The tests of this page are now in `NumberedStallsTest`.

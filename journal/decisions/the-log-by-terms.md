@@ -74,6 +74,23 @@ Our first run of the new model broke in every case. The judge was at fault: it t
 
 [The folded design was built and timed](the-folded-log-timed.md) against this one.
 
+| Round trips in turn, by `LogBudgetTest` | Numbered | By terms |
+| --- | --- | --- |
+| A slot or a locked step | 4 on MinIO, 1 on AWS | 2 |
+| A fresh read | 2 or 3 | 1 |
+
+The numbered log's counts are from the roofline of 0.5.0, and were not taken again.
+
+### What it costs
+
+- **A fresh read on a folder is ten times dearer.** One that nobody shares took 250 to 290 µs of CPU on the sequencer and 375 to 420 µs on a follower, against 24 to 40 µs. That was `Timeline.fresh` in a loop after 150 slots, twice, on a busy machine.
+  A listing opens six folders. A vouched read needs only the first three names, and a follower could look for the next slot by name. Neither was tried.
+- A slot takes one more round trip on AWS, where a listing also costs twelve times a get. A server that is read without pause has up to five listings in flight for a table.
+- Each takeover leaves four tiny objects for good, each checkpoint two, and each rest four.
+- A checkpoint now first needs a fence. On a full store that waits under the lock, as a slot does.
+- **The code is not shorter.** `log.terms` has 1,265 lines and `log.numbered` 1,327. The aim was about a thousand fewer. The writer is half the size, but names, keys and the reader's cases have taken the rest.
+
+
 ## What keeps each property of a deleted guard
 
 | Guard, still used by the numbered log | Property | Mutation | Test |
@@ -87,6 +104,8 @@ Our first run of the new model broke in every case. The judge was at fault: it t
 | The look after a gap | A lost successor is noticed | `lost-term` | `TermsTest.aDeposedSequencerNeither…` |
 | The look for a copy | Reads do not go back | `second-listing`, `vouched-in-flight`, `vouched-term` | `TermsTest.aRead…`, `PanelTest` |
 | `LatePuts`, deleted with `late-put-marked` and `lost-puts-marked` | No erased value comes back | `key-destroyed`, `key-put-once` | `StalledPutTest.aSlotThatLands…`, `TermsTest.aLateCopy…` |
+
+`BusyIndexTest` counted two reads by a follower's loader. It now allows a third, of another object, since the follower may see a state that it used to pass over. No lookup may wait for any, as before.
 
 ## The upgrade
 
