@@ -255,6 +255,26 @@ class CommandsTest {
     }
 
     @Test
+    void followReturnsOnceItsIndexIsReady() throws IOException {
+        Path source = folder.resolve("lake/delta");
+        byte[] file = PlainFile.of(1, 1);
+        Files.createDirectories(source.resolve("_delta_log"));
+        Files.write(source.resolve("a.parquet"), file);
+        String schema = "{'type':'struct','fields':[{'name':'id','type':'long','nullable':true,'metadata':{}}]}";
+        Files.writeString(source.resolve("_delta_log/00000000000000000000.json"), """
+                {"protocol":{"minReaderVersion":1,"minWriterVersion":2}}
+                {"metaData":{"id":"d","format":{"provider":"parquet"},"schemaString":"%s","partitionColumns":[],"configuration":{}}}
+                {"add":{"path":"a.parquet","partitionValues":{},"size":%d,"modificationTime":1,"dataChange":true}}
+                """.formatted(
+                        schema.replace("'", "\\\""), file.length));
+        shell.fails(ExitCode.INVALID, "follow followed --delta " + source + " --index nowhere", "nowhere");
+        shell.fails(ExitCode.NOT_FOUND, "table show followed", "followed");
+
+        shell.ok("follow followed --delta " + source + " --index id");
+        assertThat(shell.rows("lookup followed id 1 --columns id")).containsExactly("1");
+    }
+
+    @Test
     void aRepeatedImportOfAWholeTableGetsItsFirstInstant() throws IOException {
         Path source = Files.createDirectories(folder.resolve("lake/whole"));
         Files.write(source.resolve("a.parquet"), PlainFile.of(1, 1));
