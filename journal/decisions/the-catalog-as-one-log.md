@@ -4,7 +4,7 @@
 It proposed one more log with `decide` and `apply` and a generation for each name, and expected 900 lines to go.
 
 **The outcome.** I built it as commit `72a6f6d9`. It has 642 lines more than the markers, and would have 18 more once release 0.5.0 can no longer be met.
-It cannot be exact beside a server of 0.5.0 that was cut off. So the markers stay, and their slow paths were made quicker.
+It cannot be exact beside a server of 0.5.0 that was cut off. So the markers stay, and their slow paths were made quicker: see [the start of a job](the-start-of-a-job.md).
 
 ## What the markers promise
 

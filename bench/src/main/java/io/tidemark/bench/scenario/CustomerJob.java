@@ -224,8 +224,10 @@ public final class CustomerJob implements AutoCloseable {
         Trial trial = new Trial(rig, workload, settings, takeIn.get());
         Step takenIn = meter.read();
         CustomerMeter buildMeter = new CustomerMeter(rig, s3, shares, lake);
-        IndexBuild.Result built =
-                (takeInPlansIndexes(way) ? new IndexBuild(trial, both) : new IndexBuild(trial, both, 0)).awaitReady();
+        IndexBuild.Result built = (rig.plansIndexesTogether()
+                        ? new IndexBuild(trial, both)
+                        : new IndexBuild(trial, both, 0))
+                .awaitReady();
         Step builds = buildMeter.read();
         Step job = meter.read();
         Window duringJob = Window.since(start);
@@ -285,19 +287,12 @@ public final class CustomerJob implements AutoCloseable {
     private Supplier<Trial.Opening> prepareToImport() {
         IntFunction<String> writeBatch = lake.sparkBatches(workload);
         return () -> {
-            Trial.Opening opening = takeInPlansIndexes(Way.IMPORT)
-                    ? Trial.importedWhole(
-                            rig, workload, settings, lake.folderUris().getFirst(), indexesOfTheTakeIn(), writeBatch)
+            Trial.Opening opening = rig.plansIndexesTogether()
+                    ? Trial.importedWhole(rig, workload, settings, lake.folderUris(), indexesOfTheTakeIn(), writeBatch)
                     : Trial.imported(rig, workload, settings, this::listFirstFiles, writeBatch);
             startWriters(opening.ingest(), opening.judge());
             return opening;
         };
-    }
-
-    /** One request imports one folder, and a lake on several machines has one on each. */
-    private boolean takeInPlansIndexes(Way way) {
-        return rig.plansIndexesTogether()
-                && (way == Way.FOLLOW || shares.stores().isEmpty());
     }
 
     private List<String> listFirstFiles() {

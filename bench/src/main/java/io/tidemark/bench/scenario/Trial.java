@@ -128,12 +128,12 @@ public final class Trial implements AutoCloseable {
             Rig rig,
             Workload workload,
             Settings settings,
-            String folder,
+            List<String> folders,
             List<IndexDefinition> indexes,
             IntFunction<String> writeBatch) {
         String name = "shipments_" + rig.scheduler().uniqueName().substring(0, 8);
         ObjectNode request =
-                Json.object().put("table", name).put("source", folder).put("format", "parquet");
+                Json.object().put("table", name).putPOJO("source", folders).put("format", "parquet");
         request.putObject("properties")
                 .put("tidemark.key", String.join(",", workload.shape().keyColumns()))
                 .put(
