@@ -8,6 +8,7 @@ import io.tidemark.format.run.IndexSpec;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Segment;
+import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -132,8 +134,8 @@ final class Passes {
             this.stretch = stretch;
         }
 
-        /** @param files the stretch's retained files, at the time of each call */
-        CompletableFuture<Segment.Piece> sort(Supplier<List<DataFile>> files, TaskGroup group) {
+        /** @param files the stretch's retained files in a state */
+        CompletableFuture<Segment.Piece> sort(Function<TableState, List<DataFile>> files, TaskGroup group) {
             queued = true;
             if (boarded.isDone()) {
                 return afterRide(files, group);
@@ -143,30 +145,33 @@ final class Passes {
                             boarded.isDone() ? afterRide(files, group) : CompletableFuture.failedFuture(failure));
         }
 
-        private CompletableFuture<Segment.Piece> afterRide(Supplier<List<DataFile>> files, TaskGroup group) {
+        private CompletableFuture<Segment.Piece> afterRide(
+                Function<TableState, List<DataFile>> files, TaskGroup group) {
             return ride.thenCompose(piece -> piece.map(CompletableFuture::completedFuture)
                     .orElseGet(() -> drive(files, group, new CompletableFuture<>())));
         }
 
         /** A file that expires meanwhile may be deleted under the task. No instant needs it then, so it is left out. */
         private CompletableFuture<Segment.Piece> drive(
-                Supplier<List<DataFile>> retained, TaskGroup group, CompletableFuture<?> noLongerNeeded) {
-            List<DataFile> files = retained.get();
-            if (files.isEmpty()) {
-                return CompletableFuture.completedFuture(pieceOf(files, new Shards(List.of())));
+                Function<TableState, List<DataFile>> retained, TaskGroup group, CompletableFuture<?> noLongerNeeded) {
+            TableState state = term.state();
+            // Thousands of tasks may be waiting, so none keeps its files unpacked.
+            Supplier<List<DataFile>> files = () -> retained.apply(state);
+            if (files.get().isEmpty()) {
+                return CompletableFuture.completedFuture(pieceOf(List.of(), new Shards(List.of())));
             }
             CompletableFuture<List<Offer>> riders = new CompletableFuture<>();
-            CompletableFuture<Shards> task = job.runLate(() -> depart(files, riders), Shards.class, group);
+            CompletableFuture<Shards> task = job.runLate(() -> depart(files.get(), riders), Shards.class, group);
             noLongerNeeded.thenRun(() -> task.cancel(false));
             task.handle((written, _) -> Optional.ofNullable(written))
                     .thenAcceptBoth(
                             riders,
                             (written, others) -> others.forEach(rider -> rider.ride.complete(written.flatMap(all ->
                                             all.ofRider(rider.wish.index().id()))
-                                    .map(shards -> pieceOf(files, shards)))));
-            return task.thenApply(written -> pieceOf(files, written))
+                                    .map(shards -> pieceOf(files.get(), shards)))));
+            return task.thenApply(written -> pieceOf(files.get(), written))
                     .exceptionallyCompose(failure -> failure.getCause() instanceof DamagedObjectException
-                                    && files.stream()
+                                    && files.get().stream()
                                             .anyMatch(file -> !term.state().retains(file.id()))
                             ? drive(retained, group, noLongerNeeded)
                             : CompletableFuture.failedFuture(failure));

@@ -11,6 +11,7 @@ import io.tidemark.timeline.change.PieceSorted;
 import io.tidemark.timeline.change.SegmentCut;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Segment;
+import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -214,15 +216,18 @@ final class SegmentBackfill {
             if (fromId == toId) {
                 return;
             }
-            List<DataFile> files = term.state().retainedFiles(fromId, toId).toList();
+            TableState state = term.state();
             long left = rowsFrom(fromId);
-            int mostFiles = sizes.mostFiles(files.size());
-            long start = fromId;
-            for (int next = 0; start < toId; ) {
+            int mostFiles =
+                    sizes.mostFiles((int) state.retainedFiles(fromId, toId).count());
+            for (long start = fromId; start < toId; ) {
+                // Unpacked, all of a segment's files would take several times the heap that the table has for them.
+                List<DataFile> files =
+                        state.retainedFiles(start, toId).limit(mostFiles + 1L).toList();
                 long queued = queuedFrom(left);
                 long pieceRows =
                         allRows - queued < rowsInFirstPieces ? firstPieceRows : sizes.pieceRows(segmentRows, queued);
-                List<DataFile> group = Groups.firstOfRows(files.subList(next, files.size()), pieceRows, mostFiles);
+                List<DataFile> group = Groups.firstOfRows(files, pieceRows, mostFiles);
                 long mostRowsAtOnce = steps.mostRowsAtOnce(sizes.stepRows(segmentRows, queued));
                 // A file that is sorted in steps has a piece to itself.
                 boolean stepped = !group.isEmpty() && group.getFirst().rows() > mostRowsAtOnce;
@@ -231,8 +236,9 @@ final class SegmentBackfill {
                         : group.stream()
                                 .takeWhile(file -> file.rows() <= mostRowsAtOnce)
                                 .toList();
-                next += group.size();
-                long end = next == files.size() ? toId : files.get(next).id();
+                long end = group.size() == files.size()
+                        ? toId
+                        : files.get(group.size()).id();
                 add(start, end, group, stepped, left);
                 left -= gaps.getLast().rows();
                 start = end;
@@ -262,8 +268,8 @@ final class SegmentBackfill {
 
     private CompletableFuture<Segment.Piece> sortInTime(Segment segment, Gap gap, Passes.Offer offer, TaskGroup group) {
         Pacer.Payment payment = pacer.pay(job, retainedRows(gap.fromId(), gap.toId()));
-        Supplier<List<DataFile>> files =
-                () -> term.state().retainedFiles(gap.fromId(), gap.toId()).toList();
+        Function<TableState, List<DataFile>> files =
+                state -> state.retainedFiles(gap.fromId(), gap.toId()).toList();
         return offer.sort(files, group).thenApply(piece -> {
             record(segment, piece);
             payment.taskEnded();
