@@ -27,6 +27,21 @@ These are turns, counted by `Turns` with no clock. The log's own change is not a
 
 So the budgets hold, but for the third row on AWS, which misses by one. The aim of one fewer is met only by a named file on a self-hosted store.
 
+## On the customer's table
+
+`bench customer --files 240 --workers 2 --load ingest --way import` ran on a quiet EPYC machine of 32 cores, on a self-hosted store's path. The two commits ran by turns, three times each, with new seeds, and every answer was right.
+The later one, bd2a197e, is a merge off the main line. It has the log by terms and other changes too, so these times are not this work's alone. A run has only 34 to 84 commits during its job.
+
+| During the job, ms: median (range) | 1954b9bf | bd2a197e |
+| --- | --- | --- |
+| The commit call's p50 | 806 (770 to 818) | 275 (270 to 287) |
+| Its p90 | 1,051 (1,039 to 1,068) | 433 (398 to 478) |
+| The p50 from when a write was due, with the making and upload of its file | 943 (934 to 943) | 359 (348 to 384) |
+| The longest locked step | 324 (241 to 334) | 148 (116 to 148) |
+
+**The call is under 300 ms, and the whole write is not.** The 0.9 s that was published is the whole write. What could still go is a turn for the keys' put and one for the footer, about 60 ms together (arithmetic), at the costs below.
+AWS's path was not timed on this table, and `bench rise` was not run.
+
 ## The fresh reads
 
 | Guard | Its property | Now kept by |
