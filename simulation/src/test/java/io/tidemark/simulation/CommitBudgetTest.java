@@ -63,21 +63,14 @@ class CommitBudgetTest {
     private static final String FILE = Turns.LAKE + "rows.parquet";
     private static final Commit OF_THE_FILE = new Commit("r", List.of(), List.of(FILE), true);
 
-    private final long slot;
     private final Turns turns;
     private final ImportPolicy policy = Turns.IMPORTS;
     private final ObjectStore objects;
     private NodeContext node;
     private Scheduler process;
     private ObjectStore store;
-    private long freshRead;
 
     CommitBudgetTest(Turns.StoreKind kind) {
-        this.slot = switch (kind) {
-            case AWS -> 2;
-            case SELF_HOSTED -> 3;
-            case FOLDER, MINIO -> 4;
-        };
         this.turns = new Turns(kind);
         this.objects = turns.objects();
     }
@@ -91,7 +84,7 @@ class CommitBudgetTest {
             process.sleep(Duration.ofSeconds(quietSeconds));
 
             turns.count(() -> server.execute("t", new Commit("r", parts, List.of(), false)))
-                    .assertAtMost(slot + (store.capabilitiesOf("tables/").mayBeSwapped() ? 2 : 1));
+                    .assertAtMost(store.capabilitiesOf("tables/").mayBeSwapped() ? 4 : 3);
         });
     }
 
@@ -118,7 +111,7 @@ class CommitBudgetTest {
                         .isPresent();
             });
 
-            assertThat(dataBytesIn(count.assertAtMost(slot + 3))).isBetween(1L, size / 100);
+            assertThat(dataBytesIn(count.assertAtMost(5))).isBetween(1L, size / 100);
         });
     }
 
@@ -131,7 +124,7 @@ class CommitBudgetTest {
             turns.on(other.context(), () -> other.server().table("t"));
 
             turns.count(() -> turns.on(other.context(), () -> commitAfterAFreshRead(other)))
-                    .assertAtMost(freshRead + slot + 3);
+                    .assertAtMost(6);
         });
     }
 
@@ -141,7 +134,7 @@ class CommitBudgetTest {
             writeWideFile(server.table("t"), FILE);
 
             turns.count(() -> commitAfterAFreshRead(new Turns.Node(node, server)))
-                    .assertAtMost(freshRead + slot + 2);
+                    .assertAtMost(5);
         });
     }
 
@@ -153,8 +146,8 @@ class CommitBudgetTest {
 
     /** Unless it is an upsert, it also reads the footer and the keys of the table's one file. */
     @ParameterizedTest
-    @CsvSource({"true, 5", "false, 6"})
-    void anIcebergAppendAlsoReadsItsManifestsAndCopiesItsFileWithinTheStore(boolean upserts, int mostBetween) {
+    @CsvSource({"true, 9", "false, 10"})
+    void anIcebergAppendAlsoReadsItsManifestsAndCopiesItsFileWithinTheStore(boolean upserts, int mostTurns) {
         onATable(server -> {
             JsonNode append = appendTo(server.table("t"));
             Sender sender = new Sender(Caller.PRESENT, Cookies.of(Map.of()), true, upserts, false);
@@ -163,8 +156,7 @@ class CommitBudgetTest {
 
             FileSet.Totals live = server.table("t").files().live();
             assertThat(live.rows()).isEqualTo(9001);
-            assertThat(dataBytesIn(count.assertAtMost(Math.max(freshRead, 2) + mostBetween + slot)))
-                    .isBetween(1L, live.bytes() / 100);
+            assertThat(dataBytesIn(count.assertAtMost(mostTurns))).isBetween(1L, live.bytes() / 100);
         });
     }
 
@@ -199,7 +191,6 @@ class CommitBudgetTest {
                 server.createTable(new TableDefinition("t", Schemas.create(columns, List.of("id")), Retention.DEFAULT));
                 server.execute(
                         "t", new Commit("first", List.of(part(server, PartKind.ROWS, -1L, "a")), List.of(), false));
-                freshRead = turns.count(() -> server.table("t")).turns();
                 test.accept(server);
                 return true;
             });
