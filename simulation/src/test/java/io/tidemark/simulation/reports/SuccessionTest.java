@@ -2,18 +2,23 @@ package io.tidemark.simulation.reports;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.cluster.FurtherStores;
 import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.timeline.state.Leader;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class SuccessionTest {
@@ -61,6 +66,51 @@ class SuccessionTest {
 
             assertThat(story.state().leader()).isEqualTo(before);
         });
+    }
+
+    /** Each request to the store takes 30 ms more, and the sequencer is lost at each point of a commit in turn. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitsPauseUnderThreeSecondsAndReadsUnderHalfOfOne(boolean frozen) {
+        for (int seed = 1; seed <= 10; seed++) {
+            Duration intoTheCommit = Duration.ofMillis(20L * seed);
+            Cluster cluster = Story.ofQuickNodes(seed, Story.TAGGED);
+            cluster.addStores(0, 0, false).slowDown(FurtherStores.MAIN, Duration.ofMillis(30));
+            Story.tell(cluster, 3, story -> {
+                begin(story);
+                Machine lost = cluster.sequencer();
+                List<Machine> others = cluster.servers().stream()
+                        .filter(server -> !server.equals(lost))
+                        .toList();
+                Write write = story.request(story.upload(story.spec(), Story.row(1, "a")));
+                Write next = story.request(story.upload(story.spec(), Story.row(2, "a")));
+                CompletableFuture<Long> commit = story.meanwhile(
+                        writer -> writer.through(others.getFirst()).commit(write));
+                story.client.process().sleep(intoTheCommit);
+                if (frozen) {
+                    lost.process().pause();
+                } else {
+                    lost.crash();
+                }
+                CompletableFuture<Long> later = story.meanwhile(
+                        writer -> writer.through(others.getLast()).commit(next));
+
+                long lostNanos = story.client.process().nanoTime();
+                while (story.client.process().since(lostNanos).compareTo(Duration.ofMillis(2500)) < 0) {
+                    for (Machine server : others) {
+                        long startNanos = story.client.process().nanoTime();
+                        story.client.through(server).table();
+                        assertThat(story.client.process().since(startNanos)).isLessThan(Duration.ofMillis(500));
+                    }
+                }
+                Duration left =
+                        Duration.ofSeconds(3).minus(story.client.process().since(lostNanos));
+                assertThat(story.client.process().awaitDone(CompletableFuture.allOf(commit, later), left))
+                        .isTrue();
+                assertThat(List.of(story.outcomeOf(commit), story.outcomeOf(later)))
+                        .doesNotHaveDuplicates();
+            });
+        }
     }
 
     /** A server that nobody asks hears of a new table only after up to 10 s, and watches its sequencer from then on. */

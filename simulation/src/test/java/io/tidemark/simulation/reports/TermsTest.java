@@ -59,13 +59,14 @@ class TermsTest {
     void aDeposedSequencerAcknowledgesNothingAndItsSlotIsLeftOut() {
         tell(first -> {
             Server reader = new Server().loaded();
+            first.record("early");
             Server second = new Server().lead();
 
             assertThatThrownBy(() -> first.record("late")).hasMessageContaining("unknown");
             second.record("kept");
 
-            assertThat(reader.read()).containsOnly("kept");
-            assertThat(new Server().read()).containsOnly("kept");
+            assertThat(reader.read()).containsOnly("early", "kept");
+            assertThat(new Server().read()).containsOnly("early", "kept");
         });
     }
 

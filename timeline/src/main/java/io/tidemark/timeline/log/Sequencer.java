@@ -442,6 +442,10 @@ public final class Sequencer implements AutoCloseable {
                 longestWriteMillis = Math.max(longestWriteMillis, stalledFor().toMillis());
                 // Commands answer from the head, and their callers then read on other servers.
                 timeline.tellOthers(next, bytes);
+                if (batch.changes().contains(LEAVING)) {
+                    // Or its jobs would fail for good, for the loss of their pins.
+                    ended.complete(null);
+                }
                 head = next;
                 timeline.publish(head);
             }
