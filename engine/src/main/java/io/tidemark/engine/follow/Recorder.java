@@ -3,7 +3,6 @@ package io.tidemark.engine.follow;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.DeleteRule;
 import io.tidemark.engine.source.Difference;
@@ -14,14 +13,16 @@ import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
@@ -29,7 +30,7 @@ import java.util.stream.Stream;
  * this server. Only what is too large for that, or may bring a row back, goes to workers. One thread at a time uses it.
  */
 final class Recorder {
-    private static final int STEPS_READ_AT_ONCE = 32;
+    private static final int STEPS_READ_AT_FIRST = 32;
     private static final Duration LONGEST_READ = Duration.ofSeconds(4);
 
     /** A record takes no further steps once their evidence fills this share of its account. */
@@ -111,23 +112,28 @@ final class Recorder {
         EvidenceReader reader = new EvidenceReader(term.node(), head.layoutFor(term.state()), head.schema());
         long bytesLeft = term.scheduler().heap().sizeOf(HeapAccount.SOURCE_CHANGES) / RECORDS_IN_THE_ACCOUNT;
         List<Evidence> evidence = new ArrayList<>();
-        for (List<Integer> steps :
-                Groups.ofSize(IntStream.range(0, turns.size()).boxed().toList(), STEPS_READ_AT_ONCE)) {
-            List<CompletableFuture<Optional<Evidence>>> reads = steps.stream()
-                    .map(step -> term.scheduler()
-                            .fork(() -> reader.read(
-                                    step == 0 ? from : turns.get(step - 1).snapshot(),
-                                    turns.get(step).snapshot())))
-                    .toList();
-            for (CompletableFuture<Optional<Evidence>> reading : reads) {
-                Optional<Evidence> read = bytesLeft > 0 ? unlessStalled(reading) : Optional.empty();
-                if (read.isEmpty()) {
-                    return evidence;
-                }
-                evidence.add(read.get());
-                bytesLeft -= read.get().heapBytes();
-                workers.noteProgress().run();
+        Deque<CompletableFuture<Optional<Evidence>>> reads = new ArrayDeque<>();
+        // Later steps may be far larger, and are then left to the next record.
+        AtomicLong spareBytes = new AtomicLong(2 * bytesLeft);
+        long mostBytes = 0;
+        while (evidence.size() < turns.size() && bytesLeft > 0) {
+            // Large steps would not fit the heap side by side, so the first shows how large they are.
+            long atOnce = evidence.isEmpty() ? STEPS_READ_AT_FIRST : Math.max(1, bytesLeft / Math.max(1, mostBytes));
+            for (int step = evidence.size() + reads.size(); step < turns.size() && reads.size() < atOnce; step++) {
+                SourceSnapshot before = step == 0 ? from : turns.get(step - 1).snapshot();
+                SourceSnapshot after = turns.get(step).snapshot();
+                boolean needed = step == 0;
+                reads.add(term.scheduler()
+                        .fork(() -> reader.read(before, after)
+                                .filter(read -> spareBytes.addAndGet(-read.heapBytes()) >= 0 || needed)));
             }
+            if (!(unlessStalled(reads.remove()).orElse(null) instanceof Evidence read)) {
+                break;
+            }
+            evidence.add(read);
+            mostBytes = Math.max(mostBytes, read.heapBytes());
+            bytesLeft -= read.heapBytes();
+            workers.noteProgress().run();
         }
         return evidence;
     }

@@ -30,6 +30,7 @@ final class SourceChecks {
     private static final Logger LOG = LoggerFactory.getLogger(SourceChecks.class);
     private static final Duration SHORTEST_PAUSE = Duration.ofMinutes(10);
     private static final Duration LONGEST_WAIT_FOR_A_BUILD = Duration.ofHours(1);
+    private static final Duration LONGEST_WAIT_FOR_SETTLING = Duration.ofSeconds(10);
     private static final Duration FIRST_PAUSE_AFTER_A_FAILURE = Duration.ofSeconds(2);
     /** A pause is this many times as long as the comparison before it. */
     private static final int RESTING_FACTOR = 200;
@@ -315,6 +316,11 @@ final class SourceChecks {
     private Optional<Findings> compare(TableState state, SourceHead head, long instant, SourceComparison.Depth depth) {
         if (!SourceComparison.needsPin(state, term.settings())) {
             return comparisonOf(state).compare(head, instant, depth);
+        }
+        if (!isSmall(state)) {
+            // Each file that the tail may reach would have its keys read twice.
+            var _ = term.awaitCondition(
+                    LONGEST_WAIT_FOR_SETTLING, () -> !term.state().tail().unsettledBy(instant));
         }
         try (Job job = Job.pinned(term, Pin.Kind.READ, Duration.ZERO)) {
             if (!Following.isInDoubt(job.snapshot(), instant)
