@@ -204,10 +204,11 @@ final class FollowMutations {
                             "runs.values().stream().allMatch(DeleteLogRun::certain) || isOn(key)",
                             "true")),
             new Mutation(
-                    "tail-part-of-a-key",
-                    "A lookup of several keys presumes nothing of a doubt from an index on part of the key",
-                    "Take its row to have the key",
-                    new Edit("Liveness", "keys.size() == 1 ||", "true ||")),
+                            "tail-part-of-a-key",
+                            "A lookup of several keys presumes nothing of a doubt from an index on part of the key",
+                            "Take its row to have the key",
+                            new Edit("Liveness", "keys.size() == 1 ||", "true ||"))
+                    .shownBy("FollowedUpsertsTest#aDoubtFromPart*"),
             new Mutation(
                     "tail-erased-entries",
                     "A followed file's entries are erased only as far as it is folded",

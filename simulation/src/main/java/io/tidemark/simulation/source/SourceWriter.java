@@ -128,18 +128,24 @@ public final class SourceWriter {
 
     /** One equality delete file on the first column, for all partitions. */
     public void deleteEverywhere(List<Object> values) {
+        deleteKeysEverywhere(values.stream().map(List::of).toList());
+    }
+
+    /** The same on as many of the first columns as a key has values. */
+    public void deleteKeysEverywhere(List<List<Object>> values) {
         sequence++;
-        List<Column> key = source.schema().columns().subList(0, 1);
+        List<Column> key =
+                source.schema().columns().subList(0, values.getFirst().size());
         SourceFile file = new SourceFile(
-                parquet(key, values.stream().map(value -> new Object[] {value}).toList()),
+                parquet(key, values.stream().map(List::toArray).toList()),
                 0,
                 values.size(),
                 new Provenance(sequence, ""),
                 Map.of(),
-                new SourceFile.Deletes(List.of(key.getFirst().id()), true, null, null));
-        Set<Object> deleted = new HashSet<>(values);
+                new SourceFile.Deletes(key.stream().map(Column::id).toList(), true, null, null));
+        Set<List<Object>> deleted = new HashSet<>(values);
         List<Object[]> gone = source.current().rows().stream()
-                .filter(row -> deleted.contains(row[0]))
+                .filter(row -> deleted.contains(Arrays.asList(row).subList(0, key.size())))
                 .toList();
         commit(List.of(file), List.of(), gone, List.of());
     }

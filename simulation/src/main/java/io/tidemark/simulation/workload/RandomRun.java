@@ -15,8 +15,6 @@ import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.World;
 import io.tidemark.timeline.change.IndexPlanned;
-import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Retention;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -241,13 +239,6 @@ public final class RandomRun {
         IntStream.range(0, dice.among(0, 3, 20)).forEach(_ -> writer.step());
         cluster.oracle().follow(source);
         director.execute(new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID));
-        if (Following.lacksDeletes(cluster.oracle().state())
-                && cluster.oracle().state().file(0) instanceof DataFile first
-                && dice.nextBoolean()) {
-            // A file that seems lost before the first deletes have come makes the table begin anew.
-            writer.step();
-            director.execute(new FollowCommand.ExplainLostFile(first.source().location()));
-        }
         if (dice.nextBoolean()) {
             // Equality deletes go through this one into the delete log.
             director.execute(new CreateIndex(

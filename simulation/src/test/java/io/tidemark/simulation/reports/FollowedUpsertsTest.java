@@ -281,6 +281,21 @@ class FollowedUpsertsTest {
     }
 
     @Test
+    void aDoubtFromPartOfTheKeyKillsNoRowOfAnotherSoughtKey() {
+        tell((story, writer) -> {
+            story.build(Layout.HASH, "id");
+            writer.deleteKeysEverywhere(List.of(List.of("p0", 2L)));
+            story.client.execute(new FollowCommand.CatchUp());
+            settle(story);
+            assertThat(loggedDeletes(story)).isEqualTo(1);
+            story.build(Layout.HASH, "id", "leg");
+
+            assertThat(story.find("id-leg", new Condition.In(List.of(row("p0", 1L), row("p0", 2L)))))
+                    .containsExactly("p0");
+        });
+    }
+
+    @Test
     void anIndexWithManyRowsForAHashIsPassedOver() {
         tell((story, writer) -> {
             story.build(Layout.HASH, "leg");
