@@ -534,6 +534,15 @@ class DeltaFollowingTest {
     }
 
     @Test
+    void twoFilesThatGetTheSameInlineVectorBothLoseTheirRow() {
+        write("b", 3, 4);
+        commit(action("add", "b"));
+        follow();
+        commit(action("remove", "a"), action("remove", "b"), action("add", "a", 1), action("add", "b", 1));
+        assertThat(column("id")).containsExactlyInAnyOrder(0, 2, 3);
+    }
+
+    @Test
     void aFileThatIsListedTwiceWithTwoVectorsIsRefused() {
         commit(action("remove", "a"), action("add", "a", 1));
         follow();

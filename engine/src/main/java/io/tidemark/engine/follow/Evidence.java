@@ -19,13 +19,14 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param footers of the added data files
  * @param keySets of the equality deletes that the step {@linkplain EqualityDeletes#toRecord records}
- * @param positions what each file of position deletes holds, by the name of the data file, whether it is added, removed or standing
+ * @param positions what each file of position deletes holds, by the name of the data file, whether it is added, removed or standing.
+ *     Both go by the whole entry, since two data files may have the very same inline vector.
  */
 record Evidence(
         Difference difference,
         Map<SourceFile.Key, ParquetSource> footers,
-        Map<SourceFile.Key, KeySet> keySets,
-        Map<SourceFile.Key, Map<String, RoaringBitmap>> positions) {
+        Map<SourceFile, KeySet> keySets,
+        Map<SourceFile, Map<String, RoaringBitmap>> positions) {
     private static final long BYTES_PER_ENTRY = 1000;
 
     /** A file's deleted keys, as a tail stores them. */

@@ -101,8 +101,8 @@ record EvidenceReader(NodeContext node, String layout, Schema schema) {
         private final SourceReader data;
         private final SourceReader deletes;
         private final Map<SourceFile.Key, ParquetSource> footers = new ConcurrentHashMap<>();
-        private final Map<SourceFile.Key, Evidence.KeySet> keySets = new ConcurrentHashMap<>();
-        private final Map<SourceFile.Key, Map<String, RoaringBitmap>> positions = new ConcurrentHashMap<>();
+        private final Map<SourceFile, Evidence.KeySet> keySets = new ConcurrentHashMap<>();
+        private final Map<SourceFile, Map<String, RoaringBitmap>> positions = new ConcurrentHashMap<>();
         /** A writer's count of rows is only a guess. */
         private final AtomicLong bytesLeft;
 
@@ -129,9 +129,9 @@ record EvidenceReader(NodeContext node, String layout, Schema schema) {
             } else if (file.deletesByPosition()) {
                 Map<String, RoaringBitmap> byName = deletes.positions(file);
                 spend(Evidence.bytesOf(byName));
-                positions.put(file.key(), byName);
+                positions.put(file, byName);
             } else {
-                keySets.put(file.key(), keysOf(file));
+                keySets.put(file, keysOf(file));
             }
             return file;
         }

@@ -96,7 +96,7 @@ final class PlainSteps {
         Map<Long, DeletedRows> byFile = new TreeMap<>();
         for (Deletion deletion : deletions) {
             if (deletion.file().deletesByPosition()) {
-                Objects.requireNonNull(read.positions().get(deletion.file().key()))
+                Objects.requireNonNull(read.positions().get(deletion.file()))
                         .forEach((name, rows) -> round.targetsOf(deletion, name, rule)
                                 .forEach(target -> byFile.computeIfAbsent(
                                                 target.file().id(), _ -> new DeletedRows())
@@ -126,9 +126,7 @@ final class PlainSteps {
         vectorRows.keySet().removeIf(round::removes);
         return new Recording(
                 round.change(
-                        deletion -> evidence.get(deletion.step())
-                                                        .keySets()
-                                                        .get(deletion.file().key())
+                        deletion -> evidence.get(deletion.step()).keySets().get(deletion.file())
                                                 instanceof Evidence.KeySet keys
                                         && packed.get(keys) instanceof KeysRef stored
                                 ? List.of(new StoredKeys(keys.columns(), stored))
@@ -156,9 +154,8 @@ final class PlainSteps {
     private Map<Evidence.KeySet, KeysRef> packKeys(Destination out, Map<String, byte[]> objects) {
         List<Evidence.KeySet> sets = round.deletions().stream()
                 .filter(deletion -> deletion.role() != Deletion.Role.REMOVED)
-                .flatMap(deletion -> Stream.ofNullable(evidence.get(deletion.step())
-                        .keySets()
-                        .get(deletion.file().key())))
+                .flatMap(deletion -> Stream.ofNullable(
+                        evidence.get(deletion.step()).keySets().get(deletion.file())))
                 .filter(keys -> keys.count() > 0)
                 .toList();
         return sets.isEmpty() ? Map.of() : Evidence.KeySet.pack(sets, out.name("keys"), objects::put);
