@@ -112,6 +112,55 @@ final class StoredClusterMaker {
         cluster.stopNode();
     }
 
+    void makeLogsByTerms() throws IOException {
+        String noUpkeep = "--set upkeep_millis=3600000";
+        start("--feature-level 5 " + noUpkeep);
+        shell.ok("table create sealed id:long --key id --retain 36500d");
+        shell.ok("write sealed - --format csv", "id\n1\n");
+        cluster.stopNode();
+
+        start("--level-delay-seconds 1 " + noUpkeep);
+        Site.eventually().until(() -> cluster.stateOf("sealed").header().level() == 6);
+        shell.ok("write sealed - --format csv", "id\n2\n");
+        shell.ok("table create trimmed id:long --key id --retain 36500d");
+        shell.ok("write trimmed - --format csv", "id\n1\n");
+        shell.ok("clean trimmed --purge");
+        shell.ok("write trimmed - --format csv", "id\n2\n");
+        cluster.killNode();
+
+        start(noUpkeep);
+        shell.ok("write trimmed - --format csv", "id\n3\n");
+        // A start skips instants to the clock's microsecond, and snapshots get names only well behind that.
+        long skippedToMillis = cluster.stateOf("trimmed").instant() / 1000;
+        Site.eventually().until(() -> System.currentTimeMillis() > skippedToMillis + 10_000);
+        followWithATail();
+        cluster.killNode();
+    }
+
+    /** So few keys wait for the table's upkeep, which does not come. */
+    private void followWithATail() throws IOException {
+        try (InMemoryCatalog catalog = sourceCatalog()) {
+            Table source = catalog.createTable(SOURCE, PARCELS);
+            DataFile first = dataFile("first", LongStream.range(0, 5).mapToObj(id -> new Object[] {id, "P" + id}));
+            source.newAppend().appendFile(first).commit();
+            publish(source, 1);
+            shell.ok("follow iceberg lake.db.parcels --retain 36500d");
+            shell.ok("index status iceberg tidemark_key --wait");
+
+            source.newRowDelta()
+                    .addRows(dataFile("second", Stream.<Object[]>of(new Object[] {1L, "moved"})))
+                    .addDeletes(deletes("keys", PARCELS.select("id"), 1L)
+                            .ofEqualityDeletes(1)
+                            .build())
+                    .addDeletes(deletes("positions", POSITIONS, first.location(), 2L)
+                            .ofPositionDeletes()
+                            .build())
+                    .commit();
+            publish(source, 2);
+            Site.eventually().until(() -> cluster.stateOf("iceberg").tail().keyCount() == 1);
+        }
+    }
+
     static HttpResponse<String> refuseMissingColumnsWithNoHeader(String url) throws IOException, InterruptedException {
         try (HttpClient http = HttpClient.newHttpClient()) {
             return http.send(
