@@ -123,7 +123,7 @@ class NoPassOverFilesTest {
 
     private void addFilesThatCannotBeDecoded(String tableId) {
         Timeline timeline = new Timeline(new TableLog(store, tableId), scheduler);
-        try (Sequencer sequencer = Sequencer.takeOver(timeline, scheduler, timeline.fresh(), "")) {
+        try (Sequencer sequencer = Sequencer.takeOver(timeline, scheduler, timeline.fresh(), "server")) {
             ToLongFunction<Change> record = change ->
                     scheduler.await(sequencer.submit(change, Duration.ZERO)).instant();
             long pin = record.applyAsLong(new PinTaken(Pin.Kind.CLEAN));
