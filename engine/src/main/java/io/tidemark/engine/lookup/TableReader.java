@@ -52,6 +52,8 @@ public final class TableReader {
     /** A count of more rows than this has the tail settled first, which then takes little of its time. */
     private static final int MOST_ROWS_PROBED = 1 << 16;
 
+    private static final int MOST_ROWS_OF_A_SHORT_RANGE = 1000;
+
     private record Question(
             IndexSpec index,
             KeyRanges ranges,
@@ -326,12 +328,19 @@ public final class TableReader {
                     Question question = question(state, indexName, condition, files, options);
                     return answer(state, question, options, fetches, check.apply(state, question));
                 })
-                .answer(options, known -> cheapToLose(question(known, indexName, condition, files, options)));
+                .answer(
+                        options,
+                        known -> cheapToLose(question(known, indexName, condition, files, options), known, options));
     }
 
     /** A count does nearly all its work before its first row. */
-    private static boolean cheapToLose(Question question) {
-        return question.ranges().oneKey() && !question.needsNoValues();
+    private static boolean cheapToLose(Question question, TableState known, ReadOptions options) {
+        // A followed table's wait is long enough for a short range too.
+        return !question.needsNoValues()
+                && (question.ranges().oneKey()
+                        || (known.following() != null
+                                && question.ranges().ranges().size() == 1
+                                && options.limit() <= MOST_ROWS_OF_A_SHORT_RANGE));
     }
 
     private Answer answer(

@@ -16,13 +16,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -74,9 +77,19 @@ record ManifestChanges(Manifests manifests, Scheduler scheduler, ReadCache cache
             return Optional.empty();
         }
         boolean mayAddRows = !come.stream().allMatch(SourcePart::deletes);
-        loadSmallOnes(
-                Stream.concat(changed.stream(), after.stream().filter(manifest -> mayAddRows && manifest.deletes())));
-        List<Contents> read = contentsOf(changed);
+        CompletableFuture<?> loading = scheduler.start(() -> loadSmallOnes(
+                Stream.concat(changed.stream(), after.stream().filter(manifest -> mayAddRows && manifest.deletes()))));
+        // A fresh read waits for both kinds, so the large ones come first and beside the others.
+        Map<Boolean, List<SourcePart>> isLarge =
+                changed.stream().collect(Collectors.partitioningBy(manifest -> manifest.size() > SMALL_BYTES));
+        Iterator<Contents> large =
+                contentsOf(isLarge.getOrDefault(true, List.of())).iterator();
+        scheduler.await(loading);
+        Iterator<Contents> small =
+                contentsOf(isLarge.getOrDefault(false, List.of())).iterator();
+        List<Contents> read = changed.stream()
+                .map(manifest -> (manifest.size() > SMALL_BYTES ? large : small).next())
+                .toList();
         List<Contents> now = read.subList(0, come.size());
         List<Contents> before = read.subList(come.size(), read.size());
         long[] hashesNow = sortedHashes(now);
@@ -86,8 +99,10 @@ record ManifestChanges(Manifests manifests, Scheduler scheduler, ReadCache cache
         if (onlyNow.length + onlyBefore.length > most || mayHaveReusedAPath(come, gone, to, onlyNow.length)) {
             return Optional.empty();
         }
+        CompletableFuture<List<SourceFile>> removed = scheduler.fork(() -> entries(before, onlyBefore));
         List<SourceFile> added = entries(now, onlyNow);
-        return Optional.of(new Difference(added, entries(before, onlyBefore), standing(after, added)));
+        List<SourceFile> standing = standing(after, added);
+        return Optional.of(new Difference(added, scheduler.await(removed), standing));
     }
 
     /** A rewrite keeps the sequence number at which it began, so the deletes since then apply to its output. */
