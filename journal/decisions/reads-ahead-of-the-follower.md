@@ -63,9 +63,9 @@ A read no longer makes the follower record what it has seen. Requests that descr
 
 All runs are of `bench customer --way follow --load ingest --files 96 --aws-path`, on 18 cores of an AMD EPYC, with S3's delay, new seeds and every answer checked. Lookups began when the indexes were ready, at ten keys and one postcode a second. The catalog is a file that names a metadata file.
 
-Covered lookups (`--covered`) for 25 s, three runs of each by turns, in ms:
+Covered lookups (`--covered`) for 25 s, three runs of each by turns, in ms. Both commits were timed before their last rebase, and the overlay before it kept former names.
 
-| | Waits for the record (0cfbbcf8) | Overlay (ab3eded2) |
+| | Waits for the record (3aea332b) | Overlay (cf15823b) |
 | --- | --- | --- |
 | The first lookup of a key | 2,380, 2,611, 2,519 | 874, 1,111, 946 |
 | The first ten keys, p50 | 2,103, 1,781, 1,908 | 458, 350, 321 |
