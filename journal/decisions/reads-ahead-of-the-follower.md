@@ -61,9 +61,9 @@ A read no longer makes the follower record what it has seen. Requests that descr
 
 ## Measured
 
-All runs are of `bench customer --way follow --load ingest --files 96 --aws-path`, on 18 cores of an AMD EPYC, with S3's delay, new seeds and every answer checked. Lookups began when the indexes were ready, at ten keys and one postcode a second. The catalog is a file that names a metadata file.
+All runs are of `bench customer --way follow --load ingest --aws-path`, on 18 cores of an AMD EPYC, with S3's delay, new seeds and every answer checked. Lookups began when the indexes were ready, at ten keys and one postcode a second. The catalog is a file that names a metadata file.
 
-Covered lookups (`--covered`) for 25 s, three runs of each by turns, in ms. Both commits were timed before their last rebase, and the overlay before it kept former names.
+Covered lookups (`--covered`) on 96 files for 25 s, three runs of each by turns, in ms. Both commits were timed before their last rebase, and the overlay before it kept former names.
 
 | | Waits for the record (3aea332b) | Overlay (cf15823b) |
 | --- | --- | --- |
@@ -76,7 +76,19 @@ Covered lookups (`--covered`) for 25 s, three runs of each by turns, in ms. Both
 
 Each p99 of the overlay rests on about 190 lookups, and of the yardstick on 12 to 52. Both have runs in memory for debt, whose own gain was not timed. In turns, a lookup just after a commit takes five, and `FollowedLookupBudgetTest` holds it to that.
 
-**The target of 500 ms at p99 is missed.** We have not traced the slowest lookups on a quiet machine. We suspect the source's compaction, every 10 s, which brings a file of 144,000 rows and standing deletes, and code that is not yet compiled.
+These are single runs on 48 files, with large manifests read beside small ones and short ranges searched early. Neither of those two changes was timed by itself. The host was busy during the first two rows.
+
+| Later lookups, ms | Keys | p50 | p90 | p99 | Postcodes | p50 | Slowest |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| From the files, followed | 181 | 334 | 543 | 1,364 | 16 | 332 | 894 |
+| From the files, imported | 221 | 215 | 405 | 638 | 20 | 364 | 588 |
+| Covered, `--catalog-millis 200` | 172 | 431 | 547 | 813 | 19 | 432 | 729 |
+| Covered, `--no-worker` for 300 s | 2,943 | 290 | 441 | 927 | 294 | 302 | 1,738 |
+
+With no worker the table took 2,080 commits and 17 compactions, no lookup failed, and none of 3,262 answers was wrong.
+
+**Both targets are missed.** A covered lookup's p99 is 0.8 to 1.1 s, and not 0.5. A whole row by key takes 1.55 times an imported table's at p50 and 2.1 times at p99, and not 1.3. The five turns after a commit alone take longer than an imported table's whole lookup.
+We have not traced the slowest lookups on a quiet machine. We suspect the source's compaction, every 10 s, which brings a file of 144,000 rows and standing deletes, and code that is not yet compiled.
 
 ## Left open
 
