@@ -289,6 +289,37 @@ class FollowTest {
         await().ignoreExceptions().until(() -> cluster.scan(name, ids).size() == 999);
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {0.0, -0.0})
+    void anEqualityDeleteByOneZeroNeverTakesTheRowsOfTheOther(double zero) {
+        source = lake.createTable(TableIdentifier.of("db", name), new Schema(optional(1, "x", Types.DoubleType.get())));
+        files = new SourceFiles(source);
+        DataFile data = files.data(
+                Stream.of(0.0, -0.0, 1.5, Double.NaN).map(x -> new Object[] {x}).toList());
+        source.newAppend().appendFile(data).commit();
+        cluster.client.follow(name, "rest", "db." + name, null);
+        Consumer<Object> delete = key -> source.newRowDelta()
+                .addDeletes(files.equalityDeletes(data, List.of("x"), List.<Object[]>of(new Object[] {key})))
+                .commit();
+        delete.accept(1.5);
+        delete.accept(Double.NaN);
+        assertThat(cluster.scan(name)).hasSize(2);
+
+        delete.accept(zero);
+
+        assertThat(Lists.newArrayList(IcebergGenerics.read(source).build()))
+                .extracting(row -> row.getField("x"))
+                .containsExactly(-zero);
+        assertFails(ErrorCode.NOT_READY, "floating-point zero", () -> cluster.scan(name));
+        source.newRewrite()
+                .validateFromSnapshot(current())
+                .deleteFile(data)
+                .addFile(files.data(List.<Object[]>of(new Object[] {-zero})))
+                .commit();
+        await().ignoreExceptions()
+                .untilAsserted(() -> assertThat(cluster.scan(name)).containsExactly(List.of(String.valueOf(-zero))));
+    }
+
     @Test
     void aNameMayHaveADotAndIdentifiersGetAHashIndex() throws Exception {
         source = lake.createTable(TableIdentifier.of("db", name + ".v1"), new Schema(SCHEMA.columns(), Set.of(1)));

@@ -13,6 +13,7 @@ import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Type;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.PositionDeletes;
 import io.tidemark.iceberg.metadata.StoreFileIO;
@@ -39,6 +40,7 @@ import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
@@ -96,19 +98,34 @@ record IcebergReader(Manifests manifests, ObjectStore store, Scheduler scheduler
     public ParquetSource inspect(SourceFile file, Schema schema) {
         ParquetSource source =
                 parquet().inspectFooter(file.location(), schema, new FileBinding(file, manifests.layout())::of);
-        List<Column> inner = schema.columns().stream()
-                .filter(column -> column.path() != null)
-                .toList();
-        if (!file.holdsRows() && !inner.isEmpty()) {
-            // Iceberg's readers tell a null struct from a null in it, and a field's key does not.
-            parquet().open(source).rows(inner).forEachRemaining(key -> {
-                if (Arrays.asList(key).contains(null)) {
-                    throw ErrorCode.INVALID.error("Cannot apply " + file.location()
-                            + ": it deletes by a null in a struct. Rewrite the data files that it applies to.");
+        if (!file.holdsRows()) {
+            // Iceberg's readers tell a null struct from a null in it, and -0.0 from 0.0. Keys do neither.
+            refuseDeletesBy("a null in a struct", source, schema, column -> column.path() != null, Objects::isNull);
+            refuseDeletesBy(
+                    "a floating-point zero",
+                    source,
+                    schema,
+                    column -> column.type() == Type.Primitive.FLOAT || column.type() == Type.Primitive.DOUBLE,
+                    value -> value instanceof Number number && number.doubleValue() == 0);
+        }
+        return source;
+    }
+
+    private void refuseDeletesBy(
+            String what,
+            ParquetSource deletes,
+            Schema schema,
+            Predicate<Column> concerned,
+            Predicate<@Nullable Object> unclear) {
+        List<Column> columns = schema.columns().stream().filter(concerned).toList();
+        if (!columns.isEmpty()) {
+            parquet().open(deletes).rows(columns).forEachRemaining(key -> {
+                if (Arrays.stream(key).anyMatch(unclear)) {
+                    throw ErrorCode.INVALID.error("Cannot apply " + deletes.location() + ": it deletes by " + what
+                            + ". Rewrite the data files that it applies to.");
                 }
             });
         }
-        return source;
     }
 
     @Override
