@@ -33,8 +33,9 @@ def case(site):
     commit(2, {"commitInfo": {"timestamp": 3, "operation": "nothing"}})
     assert node.rows("t") == ([{"id": 1}] if CONTROL else [])
     node.upgraded()
-    wait_for("a verdict on version 1", lambda: node.status("GET", "/v1/tables/t/rows?snapshot_id=1") != 503)
-    past = node.status("GET", "/v1/tables/t/rows?snapshot_id=1")
+    statuses = []
+    wait_for("a verdict on version 1", lambda: statuses.append(node.status("GET", "/v1/tables/t/rows?snapshot_id=1")) or statuses[-1] != 503)
+    past = statuses[-1]
     got = node.insist("GET", "/v1/tables/t/rows")["rows"]
     return (past, got) == (200 if CONTROL else 410, [{"id": 1}]), f"expected the row 1 and no version that lacks it, got {got} and {past}"
 
