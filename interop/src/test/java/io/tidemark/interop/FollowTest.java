@@ -289,35 +289,54 @@ class FollowTest {
         await().ignoreExceptions().until(() -> cluster.scan(name, ids).size() == 999);
     }
 
+    /** Iceberg tells the zeros apart, and passes over a NaN if the bounds of the other values do not meet. */
     @ParameterizedTest
-    @ValueSource(doubles = {0.0, -0.0})
-    void anEqualityDeleteByOneZeroNeverTakesTheRowsOfTheOther(double zero) {
+    @CsvSource({"0.0, -0.0", "-0.0, 0.0", "NaN, NaN"})
+    void anEqualityDeleteByZeroOrNaNTakesNoRowThatIcebergKeeps(double deleted, double kept) {
         source = lake.createTable(TableIdentifier.of("db", name), new Schema(optional(1, "x", Types.DoubleType.get())));
         files = new SourceFiles(source);
-        DataFile data = files.data(
-                Stream.of(0.0, -0.0, 1.5, Double.NaN).map(x -> new Object[] {x}).toList());
+        DataFile data = DataFiles.builder(source.spec())
+                .copy(files.data(List.of(new Object[] {kept}, new Object[] {-1.5})))
+                .withMetrics(boundsOf(kept, -1.5))
+                .build();
         source.newAppend().appendFile(data).commit();
         cluster.client.follow(name, "rest", "db." + name, null);
-        Consumer<Object> delete = key -> source.newRowDelta()
-                .addDeletes(files.equalityDeletes(data, List.of("x"), List.<Object[]>of(new Object[] {key})))
+        Consumer<Double> delete = x -> source.newRowDelta()
+                .addDeletes(FileMetadata.deleteFileBuilder(source.spec())
+                        .copy(files.equalityDeletes(data, List.of("x"), List.of(new Object[] {x}, new Object[] {7.5})))
+                        .ofEqualityDeletes(1)
+                        .withMetrics(boundsOf(x, 7.5))
+                        .build())
                 .commit();
-        delete.accept(1.5);
-        delete.accept(Double.NaN);
-        assertThat(cluster.scan(name)).hasSize(2);
+        List<List<String>> left = List.of(List.of(String.valueOf(kept)));
+        delete.accept(-1.5);
+        assertThat(cluster.scan(name)).isEqualTo(left);
 
-        delete.accept(zero);
+        delete.accept(deleted);
 
         assertThat(Lists.newArrayList(IcebergGenerics.read(source).build()))
                 .extracting(row -> row.getField("x"))
-                .containsExactly(-zero);
-        assertFails(ErrorCode.NOT_READY, "floating-point zero", () -> cluster.scan(name));
+                .containsExactly(kept);
+        assertFails(ErrorCode.NOT_READY, "zero or NaN", () -> cluster.scan(name));
         source.newRewrite()
                 .validateFromSnapshot(current())
                 .deleteFile(data)
-                .addFile(files.data(List.<Object[]>of(new Object[] {-zero})))
+                .addFile(files.data(List.<Object[]>of(new Object[] {kept})))
                 .commit();
         await().ignoreExceptions()
-                .untilAsserted(() -> assertThat(cluster.scan(name)).containsExactly(List.of(String.valueOf(-zero))));
+                .untilAsserted(() -> assertThat(cluster.scan(name)).isEqualTo(left));
+    }
+
+    private static Metrics boundsOf(double mayBeNaN, double number) {
+        double first = Double.isNaN(mayBeNaN) ? number : mayBeNaN;
+        return new Metrics(
+                2L,
+                null,
+                Map.of(1, 2L),
+                Map.of(1, 0L),
+                null,
+                Map.of(1, Conversions.toByteBuffer(Types.DoubleType.get(), Math.min(first, number))),
+                Map.of(1, Conversions.toByteBuffer(Types.DoubleType.get(), Math.max(first, number))));
     }
 
     @Test

@@ -100,13 +100,15 @@ record IcebergReader(Manifests manifests, ObjectStore store, Scheduler scheduler
                 parquet().inspectFooter(file.location(), schema, new FileBinding(file, manifests.layout())::of);
         if (!file.holdsRows()) {
             // Iceberg's readers tell a null struct from a null in it, and -0.0 from 0.0. Keys do neither.
+            // Whether they apply a NaN depends on the bounds of the other values in the two files.
             refuseDeletesBy("a null in a struct", source, schema, column -> column.path() != null, Objects::isNull);
             refuseDeletesBy(
-                    "a floating-point zero",
+                    "a floating-point zero or NaN",
                     source,
                     schema,
                     column -> column.type() == Type.Primitive.FLOAT || column.type() == Type.Primitive.DOUBLE,
-                    value -> value instanceof Number number && number.doubleValue() == 0);
+                    value -> value instanceof Number number
+                            && (number.doubleValue() == 0 || Double.isNaN(number.doubleValue())));
         }
         return source;
     }
