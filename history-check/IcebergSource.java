@@ -9,23 +9,40 @@ import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.StreamSupport;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Files;
 import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.TableUtil;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.deletes.BaseDVFileWriter;
+import org.apache.iceberg.deletes.DVFileWriter;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.OutputFileFactory;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.ContentFileUtil;
 
 /**
  * Makes the table {@code db.source} in a JDBC catalog, and commits one change to it for each line of JSON on its input.
@@ -83,6 +100,8 @@ public final class IcebergSource {
                                 .ofPositionDeletes()
                                 .build())
                         .commit();
+            case "mask" -> mask(change.get("left"));
+            case "compact" -> compact(change.get("read").asLong(), change.get("files"), data);
             case "rewrite" ->
                 table.newOverwrite()
                         .overwriteByRowFilter(Expressions.alwaysTrue())
@@ -100,6 +119,51 @@ public final class IcebergSource {
                 .put("location", table.location())
                 .put("manifest_list", table.currentSnapshot().manifestListLocation())
                 .put("file", data == null ? null : data.location());
+    }
+
+    /** Gives each named file a deletion vector that leaves only the listed positions. */
+    private void mask(JsonNode left) throws IOException {
+        if (TableUtil.formatVersion(table) < 3) {
+            table.updateProperties().set(TableProperties.FORMAT_VERSION, "3").commit();
+        }
+        RowDelta delta =
+                table.newRowDelta().validateFromSnapshot(table.currentSnapshot().snapshotId());
+        OutputFileFactory outputs = OutputFileFactory.builderFor(table, 0, 0)
+                .format(FileFormat.PUFFIN)
+                .build();
+        for (FileScanTask task : tasksOf(left::has)) {
+            String file = task.file().location();
+            Set<Long> kept = left.get(file).valueStream().map(JsonNode::asLong).collect(Collectors.toSet());
+            // Iceberg's expiry deletes a file of vectors with the first of them that goes, so none may share one.
+            DVFileWriter writer = new BaseDVFileWriter(outputs, _ -> null);
+            try (writer) {
+                LongStream.range(0, task.file().recordCount())
+                        .filter(position -> !kept.contains(position))
+                        .forEach(position -> writer.delete(file, position, table.spec(), null));
+            }
+            writer.result().deleteFiles().forEach(delta::addDeletes);
+            task.deletes().stream().filter(ContentFileUtil::isDV).forEach(delta::removeDeletes);
+        }
+        delta.commit();
+    }
+
+    /** The new file keeps the sequence number of the snapshot that was read, as with Spark's rewrites. */
+    private void compact(long read, JsonNode files, DataFile data) throws IOException {
+        RewriteFiles rewrite = table.newRewrite()
+                .validateFromSnapshot(read)
+                .dataSequenceNumber(table.snapshot(read).sequenceNumber())
+                .addFile(data);
+        Set<String> named = files.valueStream().map(JsonNode::asText).collect(Collectors.toSet());
+        tasksOf(named::contains).forEach(task -> rewrite.deleteFile(task.file()));
+        rewrite.commit();
+    }
+
+    private List<FileScanTask> tasksOf(Predicate<String> wanted) throws IOException {
+        try (CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
+            return StreamSupport.stream(tasks.spliterator(), false)
+                    .filter(task -> wanted.test(task.file().location()))
+                    .toList();
+        }
     }
 
     private DataFile dataFile(JsonNode rows) throws IOException {

@@ -67,6 +67,24 @@ class FollowingTest(unittest.TestCase):
         broken = broken_by("scan", {}, 200, {"snapshot_id": 13, "rows": [NEW]}, "upsert", slow)
         self.assertEqual(broken, {Promise.FRESH})
 
+    def test_an_instant_that_was_shown_gives_its_snapshot_again(self) -> None:
+        def broken_by_reading_again(status: int, reply: Json) -> set[Promise]:
+            again = Call("scan", "t", "s", 4.2, 4.4, {"at": 70}, status, reply, {"shown": 11})
+            return broken_by("scan", {}, 503, {"error": "unavailable"}, "upsert", again)
+
+        old, new = {"snapshot_id": 11, "rows": [OLD, OTHER]}, {"snapshot_id": 12, "rows": [NEW, OTHER]}
+        self.assertEqual(broken_by_reading_again(200, old | {"instant": 70}), set())
+        self.assertEqual(broken_by_reading_again(200, old | {"instant": 71}), {Promise.FRESH})
+        self.assertEqual(broken_by_reading_again(200, new | {"instant": 70}), {Promise.FRESH})
+        self.assertEqual(broken_by_reading_again(410, {"error": "expired"}), {Promise.RETENTION})
+        self.assertEqual(broken_by_reading_again(400, {"error": "invalid"}), {Promise.HONEST_ERRORS})
+
+    def test_one_instant_never_has_two_snapshots(self) -> None:
+        first = Call("scan", "t", "s", 2.2, 2.4, {}, 200, {"instant": 70, "snapshot_id": 11, "rows": [OLD, OTHER]})
+        for instant, broken in (71, set()), (70, {Promise.FRESH}):
+            reply = {"instant": instant, "snapshot_id": 12, "rows": [NEW, OTHER]}
+            self.assertEqual(broken_by("scan", {}, 200, reply, "upsert", first), broken)
+
     def test_an_index_does_not_vanish_or_fail_its_verification(self) -> None:
         self.assertEqual(broken_by("lookup", {}, 404, {"error": "not_found"}), {Promise.STATES_ARE_FINAL})
         self.assertEqual(broken_by("verify", {}, 200, {"exact": False}), {Promise.EXACT})

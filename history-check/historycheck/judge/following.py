@@ -5,7 +5,7 @@ from collections import Counter
 from ..record import NO_REPLY, Call, Row
 from .connectors import judge_query
 from .order import HighWater
-from .source import Source, matching_rows
+from .source import Source, matching_rows, snapshot_asked_by
 from .verdict import Promise, Verdict
 
 _POSSIBLE = {
@@ -40,6 +40,7 @@ def judge_following(calls: list[Call], verdict: Verdict) -> int:
     for read in reads:
         _judge_answer(read, source, verdict)
     _judge_sequence(reads, source, verdict)
+    _judge_instants(reads, verdict)
     audited = any(call.ok and call.note.get("final") for call in calls)
     verdict.require(Promise.RECOVERS, audited, "No server gave a last scan of", calls[0].table)
     return len(reads)
@@ -67,7 +68,7 @@ def _judge_sequence(reads: list[Call], source: Source, verdict: Verdict) -> None
     turns = [
         (possible, read)
         for read in reads
-        if "snapshot_id" not in read.request and (possible := source.turns_shown_by(read))
+        if snapshot_asked_by(read) is None and (possible := source.turns_shown_by(read))
     ]
     shown = HighWater((min(possible), read) for possible, read in turns)
     for possible, read in turns:
@@ -76,9 +77,20 @@ def _judge_sequence(reads: list[Call], source: Source, verdict: Verdict) -> None
             verdict.require(Promise.FRESH, max(possible) >= turn, read, "read an earlier snapshot than", witness)
 
 
+def _judge_instants(reads: list[Call], verdict: Verdict) -> None:
+    """Servers work instants out by themselves, and must never give one to two snapshots."""
+    firsts: dict[int, Call] = {}
+    for read in reads:
+        if (instant := read.reply.get("instant")) is not None:
+            first = firsts.setdefault(instant, read)
+            same = first.reply.get("snapshot_id") == read.reply.get("snapshot_id")
+            verdict.require(Promise.FRESH, same, read, "has another snapshot at", instant, "than", first)
+            verdict.require(Promise.FRESH, read.request.get("at", instant) == instant, read, "read instant", instant)
+
+
 def _may_have_expired(read: Call, source: Source, answered: list[Call]) -> bool:
     """A snapshot that was rolled back may never have been followed. One that was followed goes only with its files."""
-    if not read.request.keys() & {"snapshot_id", "snapshot-id"}:
+    if snapshot_asked_by(read) is None:
         return False
     asked = source.visible_to(read)[0]
     followed = any(

@@ -16,8 +16,7 @@ class Source:
 
     def visible_to(self, read: Call) -> list[Call]:
         """The changes whose snapshot this read may see."""
-        asked = read.request.get("snapshot_id", read.request.get("snapshot-id"))
-        if asked is not None:
+        if (asked := snapshot_asked_by(read)) is not None:
             return [self.origins[asked]]
         since = read.start - read.request.get("max_lag_ms", 0) / 1000
         acknowledged = sum(change.end <= since for change in self._changes)
@@ -37,6 +36,12 @@ class Source:
     def _left_by(self, operation: str, after: Call, by: float) -> list[int]:
         later = (change for change in self._changes if after.start < change.start < by)
         return [change.reply["snapshot_id"] for change in later if change.request["operation"] == operation]
+
+
+def snapshot_asked_by(read: Call) -> int | None:
+    """An instant stands for the snapshot that was shown with it."""
+    asked: int | None = read.request.get("snapshot_id", read.request.get("snapshot-id", read.note.get("shown")))
+    return asked
 
 
 def matching_rows(change: Call, read: Call) -> Counter[Row]:
