@@ -54,3 +54,40 @@ The lease took 286 core-hours. About 100 of them went to waiting for two stores 
 
 **With pieces that stay on their workers and reads spread over the days, does the followed job end within 200 s, and do both indexes verify?** The merge's reads grow with the pieces times the ranges, so no smaller run shows them. The machines are the same, with 20 spare stores for the first minutes.
 A share may now be two seconds ahead of its part of a limit. Before, it refused whatever passed 58 reads in one second, which chance alone does at 60% of S3's limit.
+
+## 8ce91f90, followed under upserts: 299 s, against a limit of 54
+
+This is one run, with the seed 27012. It has the new follower, the reads ahead of it, the log by terms and the new build. The goal of 200 s is missed.
+
+| Phase | Begins, s | Half, 90% and the last machine end, s | Workers until the 90%: computing, network, disk, stolen, idle | What tasks waited for | Why the last were last |
+| --- | ---: | --- | --- | --- | --- |
+| Manifests | 1 | 4, 10, 13 | 37%, 8%, 0%, 7%, 48%, with the footers | Nothing, on seven machines | More work: six times the usual CPU |
+| Footers | 4 | 14, 15, 16 | 41%, 9%, 0%, 7%, 43% | The store 68%, computing 25% | Slower machines, one with 46% stolen |
+| Recording and the plan | 16 | 19, and the first task at 22 | Idle | The sequencer | |
+| Sorting | 22 | 171, 173, 173 | 40%, 16%, 0%, 10%, 34% | Not told apart, since the task's own thread now only waits for its stages | All waited for one store |
+| The same, by rows | | 91, 141, 173 | 48%, 19%, 0%, 11%, 22%, and 77% idle after the 90% | | |
+| Merging | 173 | 288, 295, 299 | 39%, 17%, 0%, 10%, 34% | Fetching 74%, computing 22%, puts 3% | Slower machines, with 1.2 to 1.35 times the usual CPU or a third stolen |
+| Closing | 291 | 292 for the postcode, 299 for the key | Idle | | |
+
+| | |
+| --- | --- |
+| CPU of the nodes | 22,929 core-seconds, of which sorts had 8,767, merges 4,004 and footers 511. The other 9,600 are in no task: the collector, the compiler, serving pieces, and the servers. |
+| Other cores | Servers 16, a sixth busy. Stores 196, a third busy. The driver 8. |
+| Reading the table | 0.67% of its bytes, in 6.4 requests a file. 5,857 requests got 503. |
+| The merge's input | 323 GB from peers, and about 35 GB from the stores |
+| Locked steps | 174 ms for the plan, and 107 and 213 ms for the final checks |
+| The indexes | 205 GB and 83 GB, which is 4.57 bytes a row each |
+
+**What stands in the way,** in order:
+
+1. **The CPU that is really spent is 2.7 times the floor.** The workers' processes took 22,400 core-seconds and their tunnels 9,500 more, where the limit counts 4,700 and 4,900. So these 200 cores need 160 s with no idle moment, and 180 s with the host's share. Two fifths of the nodes' CPU is in no task, and nobody has profiled that at this size.
+2. **One slow store holds up everybody.** One of the 96 was waiting for its disk from 100 s on. Every task reads from every store, so workers were a third to two thirds idle for 30 s. Then each worker had a piece on its way to that store, and the sort's last tenth took 32 s where the others took 12.
+   Reads of the source cannot go elsewhere, but a piece can. A slow put should be sent to another store, and merges should not wait for puts of pieces that their keepers hold.
+3. **Merges wait for their input** three quarters of the time, and the first 5% took 28 s. A worker fetches from 49 peers over links that give a pair 100 MB/s, and the slowest peer sets the pace.
+4. **Nothing overlaps.** Workers are mostly idle for the 22 s before the sort, the 32 s of its tail, and the last 15 s.
+
+We had expected the prefixes' limit to bind. It hardly did: 0.4% of the reads were refused.
+
+## The third question
+
+**What does the imported job take, and what does the death of its sequencer at 90% add?** An earlier run on 193 machines saw commits pause for 5.3 s there, and no run on one machine has shown that. The stores already hold the table, so this takes the same lease for ten more minutes.
