@@ -25,6 +25,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Closing beside large commits](decisions/closing-beside-large-commits.md)
 - [Compaction across a plan](decisions/compaction-across-a-plan.md)
 - [Covering entries by field](decisions/covering-entries-by-field.md)
+- [Covering entries in bulk](decisions/covering-entries-in-bulk.md)
 - [Covering indexes](decisions/covering-indexes.md)
 - [Index entries name rows of immutable files](decisions/entries-name-immutable-files.md)
 - [A fresh worker's first build](decisions/first-build.md)
@@ -40,6 +41,8 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Sorting keys](decisions/sorting-keys.md)
 - [Steering by the queue](decisions/steering-by-the-queue.md)
 - [Steering the pace](decisions/steering-the-pace.md)
+- [The pipeline of a build](decisions/the-pipeline-of-a-build.md)
+- [The start of a job](decisions/the-start-of-a-job.md)
 - [Verifying and counting duplicates at any size](decisions/verifying-at-any-size.md)
 - [Verifying in one pass](decisions/verifying-in-one-pass.md)
 - [What entries cost a write](decisions/what-entries-cost-a-write.md)
@@ -64,7 +67,9 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [One crashing worker failed a build, and one ban failed others](bugs/one-crashing-worker-failed-a-build.md)
 - [One lost piece restarted a whole backfill](bugs/one-lost-piece-restarted-a-backfill.md)
 - [Redone pieces escaped the rate limit](bugs/redone-pieces-escaped-the-rate-limit.md)
+- [Slow keepers passed for lost ones, and the merge swamped the stores](bugs/slow-keepers-passed-for-lost.md)
 - [Small merges starved a build's final check](bugs/small-merges-starved-the-final-check.md)
+- [The workers' limit collapsed when a store slowed by itself](bugs/the-limit-collapsed-on-a-stale-measure.md)
 - [`verify` called a sound index wrong after a large delete](bugs/verify-called-a-sound-index-wrong.md)
 - [`verify` of a large table missed duplicates among upserted rows](bugs/verify-missed-duplicates-among-upserts.md)
 - [`verify` called an index exact from its cache](bugs/verify-trusted-its-cache.md)
@@ -80,8 +85,12 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [What grows in 140,000 commits](decisions/growth-with-commits.md)
 - [Late copies of requests](decisions/late-copies-of-requests.md)
 - [Late requests that name no table](decisions/late-requests-that-name-no-table.md)
+- [The catalog as one log: built, and not taken](decisions/the-catalog-as-one-log.md)
 - [The day's receipts leave the heap](decisions/the-days-receipts.md)
+- [The folded log, timed](decisions/the-folded-log-timed.md)
+- [The log by terms](decisions/the-log-by-terms.md)
 - [The next log](decisions/the-next-log.md)
+- [The way to a commit](decisions/the-way-to-a-commit.md)
 - [The timeline lives on the object store](decisions/timeline-on-the-object-store.md)
 - [What can destroy or undo says what its sender saw](decisions/what-can-destroy-says-what-it-saw.md)
 
@@ -140,12 +149,13 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 **Decisions**
 
+- [Copies of the key index that outlive a restart](decisions/copies-that-outlive-a-restart.md)
 - [Counting beside the tail](decisions/counting-beside-the-tail.md)
 - [Deleting by condition](decisions/deleting-by-condition.md)
 - [Duplicate keys of a first import](decisions/duplicate-keys-of-a-first-import.md)
 - [Reporting the duplicate keys of a first import](decisions/reporting-duplicate-keys.md)
-- [Settling: read every key, or ask the index](decisions/settling.md)
 - [Settling by key](decisions/settling-by-key.md)
+- [Settling: read every key, or ask the index](decisions/settling.md)
 - [The tail](decisions/the-tail.md)
 - [Maintenance in terms of 20 seconds](decisions/upkeep-in-short-terms.md)
 
@@ -223,6 +233,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Equality deletes at the customer's rate](decisions/equality-deletes-at-the-customers-rate.md)
 - [Following an Iceberg table](decisions/following-a-table.md)
 - [Following Delta through the Iceberg follower](decisions/following-delta.md)
+- [Reads ahead of the follower](decisions/reads-ahead-of-the-follower.md)
 - [Ordinary tables and catalogs could not be followed](decisions/real-catalogs-and-real-tables.md)
 - [The backlog of a followed build](decisions/the-backlog-of-a-followed-build.md)
 - [What we assume of S3, Glue, Iceberg and Delta](decisions/what-we-assume-of-s3-and-the-lakes.md)
@@ -233,6 +244,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A build beside a flood of followed files](bugs/a-build-beside-a-flood-of-followed-files.md)
 - [A change of columns was recorded in pieces](bugs/a-change-of-columns-was-recorded-in-pieces.md)
 - [A Delta log that was cleaned during `verify` was called damaged](bugs/a-cleaned-delta-log-was-called-damaged.md)
+- [An equality delete of one zero took the rows of the other](bugs/a-delete-of-one-zero-took-the-other.md)
 - [A Delta partition's time was taken for UTC](bugs/a-delta-partitions-time-was-taken-for-utc.md)
 - [A dropped partition column was null](bugs/a-dropped-partition-column-was-null.md)
 - [A followed column was null, or had another value than in Spark](bugs/a-followed-column-was-null-or-stale.md)
@@ -260,10 +272,12 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A Delta table at level 4 confused two spellings](bugs/a-table-at-level-4-confused-two-spellings.md)
 - [A vacuum during an inquiry failed a build](bugs/a-vacuum-during-an-inquiry-failed-a-build.md)
 - [A waiting read cost a snapshot](bugs/a-waiting-read-cost-a-snapshot.md)
+- [An earlier Delta version lacked a dropped file](bugs/an-earlier-delta-version-lacked-a-dropped-file.md)
 - [An empty version hint stopped following](bugs/an-empty-version-hint-stopped-following.md)
 - [An index answered for a snapshot of another default](bugs/an-index-answered-for-a-snapshot-of-another-default.md)
 - [An older Delta table confused two spellings](bugs/an-older-delta-table-confused-two-spellings.md)
 - [An upgrade expired a followed table's history](bugs/an-upgrade-expired-followed-history.md)
+- [An upgraded server gave an old follower's guess of UTC](bugs/an-upgraded-server-gave-an-old-followers-guess.md)
 - [Builds on followed tables hung or were refused](bugs/builds-on-followed-tables-hung-or-were-refused.md)
 - [First deletes were lost beside a covering index](bugs/first-deletes-were-lost-beside-a-covering-index.md)
 - [Flink's deprecated source passed the stop for -0.0](bugs/flinks-deprecated-source-passed-the-stop.md)
@@ -277,6 +291,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Readers of manifests got a replaced row back](bugs/readers-of-manifests-got-a-replaced-row-back.md)
 - [A repair missed the files that the source had cleaned up](bugs/repair-missed-files-that-the-source-had-cleaned.md)
 - [Sound snapshots expired with a faulty one](bugs/sound-snapshots-expired-with-a-faulty-one.md)
+- [Two files had one inline vector](bugs/two-files-had-one-inline-vector.md)
 
 ## Iceberg clients and connectors
 
@@ -440,6 +455,9 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A broken page of numbers was imported](bugs/a-broken-page-of-numbers-was-imported.md)
 - [A column of doubles was guessed as text](bugs/a-column-of-doubles-was-guessed-as-text.md)
 - [A column with no value refused a folder](bugs/a-column-with-no-value-refused-a-folder.md)
+- [A compacted file was overwritten and imported again](bugs/a-compacted-file-was-overwritten-and-imported-again.md)
+- [A CSV with another header was read as a list](bugs/a-csv-with-another-header-was-read-as-a-list.md)
+- [A declaration hid an earlier table's guesses](bugs/a-declaration-hid-an-earlier-tables-guesses.md)
 - [A deletion took every cell of a JSON row for a value](bugs/a-deletion-took-every-cell-for-a-value.md)
 - [A file's format was guessed from its content](bugs/a-files-format-was-guessed-from-its-content.md)
 - [A new table's first file with durations got 503](bugs/a-first-commit-with-durations-got-503.md)
@@ -745,11 +763,13 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 **Bugs**
 
 - [A build waited for a cache's memory](bugs/a-build-waited-for-a-caches-memory.md)
+- [A checkpoint held a part four times](bugs/a-checkpoint-held-a-part-four-times.md)
 - [A file too large for the heap stopped all settling](bugs/a-file-too-large-for-the-heap-stopped-settling.md)
 - [One file's deleted rows took up to 36 bytes of heap each](bugs/a-files-deletes-took-36-bytes-each.md)
 - [A growing heap stopped the server](bugs/a-growing-heap-stopped-the-server.md)
 - [A JSON body killed a server](bugs/a-json-body-killed-a-server.md)
 - [A large Iceberg upsert ran a server out of memory](bugs/a-large-iceberg-upsert-killed-a-server.md)
+- [A short listing held a whole folder](bugs/a-short-listing-held-a-whole-folder.md)
 - [A task crowded itself out](bugs/a-task-crowded-itself-out.md)
 - [A versioned bucket filled the sequencer's heap](bugs/a-versioned-bucket-filled-the-heap.md)
 - [An import of large pages ran out of memory](bugs/an-import-of-large-pages-ran-out-of-memory.md)
@@ -791,6 +811,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Restarting every node under a backlog of writers](decisions/restarting-under-load.md)
 - [Standing still for each write](decisions/standing-still.md)
 - [Tokens and callers](decisions/tokens-and-callers.md)
+- [Workers that die](decisions/workers-that-die.md)
 
 **Bugs**
 
@@ -798,6 +819,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A folder's hidden files broke its copy on S3](bugs/a-folders-hidden-files-broke-its-copy-on-s3.md)
 - [Behind one address, a frozen server held calls without end](bugs/a-frozen-server-held-calls-behind-one-address.md)
 - [A gateway's 404 ended a starting node](bugs/a-gateways-404-ended-a-starting-node.md)
+- [A hand-over failed running jobs for good](bugs/a-hand-over-failed-running-jobs.md)
 - [A killed node left a ghost server for 0.3.0](bugs/a-killed-node-left-a-ghost-server.md)
 - [A resting table was read below level 5](bugs/a-resting-table-was-read-below-level-5.md)
 - [A revoked token still worked](bugs/a-revoked-token-still-worked.md)
@@ -816,6 +838,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Thousands of half-sent requests that closed together stalled `/health`](bugs/closing-connections-stalled-health.md)
 - [`cluster up` took another cluster's server for its own](bugs/cluster-up-took-another-clusters-server.md)
 - [`cluster down` on a copied folder stopped the original](bugs/down-on-a-copied-folder-stopped-the-original.md)
+- [`/health` was well while no commit ended](bugs/health-was-well-while-no-commit-ended.md)
 - [A table made in a server's first seconds got derived ids beside a running 0.3.0 server](bugs/ids-were-derived-beside-a-running-older-server.md)
 - [Killed nodes left objects in `probe/peers/`](bugs/killed-nodes-left-their-proofs.md)
 - [The Kubernetes workers could follow nothing](bugs/kubernetes-workers-could-follow-nothing.md)
@@ -849,6 +872,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A benchmark of the customer's table](decisions/the-customers-benchmark.md)
 - [The work that CI refused](decisions/the-work-that-ci-refused.md)
 - [What a release is checked with](decisions/what-a-release-is-checked-with.md)
+- [What replaced three deleted tests](decisions/what-replaced-three-deleted-tests.md)
 - [What the fixes of losses cost](decisions/what-the-fixes-of-losses-cost.md)
 - [What the guards cost](decisions/what-the-guards-cost.md)
 
@@ -856,9 +880,15 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 - [A history check lost a port while its node was down](bugs/a-history-check-lost-a-port.md)
 - [A note of ages failed the erasure test](bugs/a-note-of-ages-failed-the-erasure-test.md)
+- [A squash reverted five commits](bugs/a-squash-reverted-five-commits.md)
 - [A test compiled beside other tests](bugs/a-test-compiled-beside-other-tests.md)
+- [A test lost a witness before its last entry had landed](bugs/a-test-lost-a-witness-before-its-last-entry.md)
 - [A test of closing passed by luck](bugs/a-test-of-closing-passed-by-luck.md)
+- [A test of engines starved Spark's rewrite](bugs/a-test-of-engines-starved-sparks-rewrite.md)
 - [A test of even ranges failed now and then](bugs/a-test-of-even-ranges-failed-now-and-then.md)
+- [A test of floats depended on the order of files](bugs/a-test-of-floats-depended-on-the-order-of-files.md)
+- [A test of many deletes timed out under overload](bugs/a-test-of-many-deletes-timed-out-under-overload.md)
+- [A test of the migration raced with its read](bugs/a-test-of-migration-raced-with-its-read.md)
 - [A test of priorities failed now and then](bugs/a-test-of-priorities-read-the-wrong-thread.md)
 - [What the history check found](bugs/bugs-found-by-history-check.md)
 - [Bugs that the simulation found](bugs/bugs-found-by-simulation.md)
@@ -871,9 +901,6 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The judge held a refusal against another try's parts](bugs/the-judge-read-another-trys-parts.md)
 - [The simulation forgot what a repair expires](bugs/the-simulation-forgot-what-a-repair-expires.md)
 - [The simulation misplaced a read of the latest instant](bugs/the-simulation-misplaced-a-read-of-the-latest.md)
-- [A test of many deletes timed out under overload](bugs/a-test-of-many-deletes-timed-out-under-overload.md)
-- [A test lost a witness before its last entry had landed](bugs/a-test-lost-a-witness-before-its-last-entry.md)
 - [The simulation took any pin for a build's cut](bugs/the-simulation-took-any-pin-for-a-cut.md)
 - [Two checks forbade the repair of a missing vector](bugs/two-checks-forbade-the-repair-of-a-missing-vector.md)
 - [What many seeds found](bugs/what-many-seeds-found.md)
-- [A test of engines starved Spark's rewrite](bugs/a-test-of-engines-starved-sparks-rewrite.md)
