@@ -41,7 +41,7 @@ The other changed scripts got only the line `# Fixed.`.
 
 ## For the log's names by term
 
-These name the log's objects. `rig/log.py` now knows those names, and loses a slot under both of them. Whoever ported them had not written the log, but nobody has compared the ports with their originals yet.
+These name the log's objects. `rig/log.py` now knows those names, and loses a slot under both of them. Whoever ported them had not written the log, and someone else has [compared the ports with their originals](../runs/trying-to-break-the-redesigns.md#the-ported-scripts).
 
 | Scripts | What changed |
 | --- | --- |
