@@ -26,6 +26,7 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.RequestKind;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.timeline.state.Retention;
@@ -34,6 +35,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.TableMetadataParser;
@@ -51,11 +54,11 @@ class IcebergCatalogTest {
     private final SystemScheduler scheduler = new SystemScheduler();
     private final ObjectStore store = new ForwardingStore(new MemoryStore()) {
         @Override
-        public byte[] get(String location) {
+        protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
             if (storeIsAway) {
                 throw ErrorCode.UNAVAILABLE.error("The store is away");
             }
-            return super.get(location);
+            return request.get();
         }
     };
     private final NodeContext context = new NodeContext(

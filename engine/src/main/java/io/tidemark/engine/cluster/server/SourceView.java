@@ -25,6 +25,7 @@ import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -53,6 +54,9 @@ public final class SourceView {
     /** A read that has not found the latest state by then asks the follower too, whose way to the source may be better. */
     private static final Duration HEAD_START_OF_A_LOOK = Duration.ofSeconds(2);
 
+    /** Each holds a few threads, for as long as a silent catalog takes to time out. */
+    private static final int MOST_SEARCHES_AT_FULL_PACE = 16;
+
     private static final int IDLE_TIMES_AFTER_A_READ = 60;
     private static final int MOST_INSTANTS_REMEMBERED = 1024;
 
@@ -67,6 +71,8 @@ public final class SourceView {
 
     /** A run only begins the search, so that one which reads a commit's files does not hold up the next look. */
     private final SharedRuns<CompletableFuture<TableState>> latest;
+    /** Those that may still be under way. Only the one run at a time uses it. */
+    private final List<CompletableFuture<TableState>> searches = new ArrayList<>();
     /** When the last catching up that succeeded here began. */
     private volatile @Nullable Moment caughtUp;
 
@@ -89,7 +95,7 @@ public final class SourceView {
         this.doubts = host.migrations().doubts(host.node(), new Means());
         this.catchUps = new SharedRuns<>(scheduler, GAP_OF_CATCH_UPS, this::askToCatchUp);
         this.looks = new SourceLooks(host.node(), table, this::beginCatchUp);
-        this.latest = new SharedRuns<>(scheduler, GAP_OF_CATCH_UPS, this::beginToFindLatest);
+        this.latest = new SharedRuns<>(scheduler, GAP_OF_CATCH_UPS, this::beginInTurn);
     }
 
     /** See {@link TableSource#ofSource}. */
@@ -172,6 +178,16 @@ public final class SourceView {
         return SnapshotInstants.mayAwaitItsSnapshot(recorded, instant)
                 ? looks.withNamed(recorded, instant).orElseGet(() -> freshThrough(instant))
                 : recorded;
+    }
+
+    private CompletableFuture<TableState> beginInTurn() {
+        searches.removeIf(CompletableFuture::isDone);
+        if (searches.size() >= MOST_SEARCHES_AT_FULL_PACE) {
+            scheduler.awaitDone(
+                    CompletableFuture.anyOf(searches.toArray(CompletableFuture[]::new)), HEAD_START_OF_A_LOOK);
+        }
+        searches.add(beginToFindLatest());
+        return searches.getLast();
     }
 
     private CompletableFuture<TableState> beginToFindLatest() {
