@@ -129,6 +129,15 @@ final class LogMutations {
                             new Edit("TermWriter", "witnessed.getAsLong() >= slot", "false"))
                     .shownBy("TermsTest#aDeposedSequencerNeither*"),
             new Mutation(
+                            "gap-past-a-fence",
+                            "A sequencer's gap lasts until its next slot",
+                            "Let a fence end it",
+                            new Edit(
+                                    "TermWriter",
+                                    "fence = tried;",
+                                    "fence = tried; confirmedNanos = scheduler.nanoTime();"))
+                    .shownBy("TermsTest#aNewSegmentDoesNotSpare*"),
+            new Mutation(
                             "term-noted",
                             "A log by terms whose slot is not the one in a server's note is damaged",
                             "Go by the slot's number",

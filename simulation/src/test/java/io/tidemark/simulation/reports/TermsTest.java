@@ -327,6 +327,20 @@ class TermsTest {
     }
 
     @Test
+    void aNewSegmentDoesNotSpareADeposedSequencerItsLookAtTheWitness() {
+        tell(first -> {
+            first.record("kept");
+            new Server().lead();
+            scheduler.sleep(Duration.ofSeconds(1));
+            lose(".*(ballot|opening).*");
+            first.sequencer().cut();
+
+            assertThatThrownBy(() -> first.record("lost")).hasMessageContaining("unknown");
+            assertThatThrownBy(new Server()::read).isInstanceOf(DamagedObjectException.class);
+        });
+    }
+
+    @Test
     void aBlankBucketIsNoLog() {
         tell(first -> {
             Server reader = new Server().loaded();

@@ -40,6 +40,7 @@ public final class TermWriter implements SlotWriter {
     private volatile Term term;
     private long segments;
     private @Nullable Fence fence;
+    /** Of the last slot. A fence ends no gap, since nobody asks the witness for it. */
     private volatile @Nullable Long confirmedNanos;
 
     TermWriter(TableLog table, TermReader reader, LossCheck losses, Scheduler scheduler, CompletableFuture<?> ended) {
@@ -153,10 +154,14 @@ public final class TermWriter implements SlotWriter {
         boolean written = insistence
                 .persistently(() -> {
                     put(names, bytes);
+                    long startNanos = scheduler.nanoTime();
                     // In a gap another server may have taken over, and the store may have lost its whole term.
                     LongSupplier witnessed =
                             losses.isWithin(confirmedNanos, LossCheck.GAP) ? () -> 0 : losses.askHighestWitnessed();
-                    return confirm(names).map(stored -> stored && !hidesALoss(names, witnessed.getAsLong() >= slot));
+                    return confirm(names).map(stored -> {
+                        confirmedNanos = startNanos;
+                        return stored && !hidesALoss(names, witnessed.getAsLong() >= slot);
+                    });
                 })
                 .orElse(false);
         if (written) {
@@ -197,15 +202,10 @@ public final class TermWriter implements SlotWriter {
 
     /** Empty if they must be put again. */
     private Optional<Boolean> confirm(Pair names) {
-        long startNanos = scheduler.nanoTime();
-        Optional<Boolean> verdict = insistence
+        return insistence
                 .persistently(() -> Optional.of(insistence.firstAnswer(
                         overdueFor(Fence.blank()), () -> judge(reader.top(NAMES_TO_CONFIRM), names))))
                 .orElse(Optional.of(false));
-        if (verdict.isPresent()) {
-            confirmedNanos = startNanos;
-        }
-        return verdict;
     }
 
     private Optional<Boolean> judge(Top top, Pair names) {
