@@ -130,6 +130,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A repeat was refused by its own server](bugs/a-repeat-was-refused-by-its-own-server.md)
 - [A repeated drop took a newer index](bugs/a-repeated-drop-took-a-newer-index.md)
 - [A retry was refused as a late copy while its first copy could still commit](bugs/a-retry-was-called-a-late-copy.md)
+- [A silent catalog took threads for each fresh read](bugs/a-silent-catalog-took-a-thread-for-each-read.md)
 - [A table existed and was not listed](bugs/a-table-existed-and-was-not-listed.md)
 - [A trim of the log refused the repeat of a setting](bugs/a-trim-refused-the-repeat-of-a-setting.md)
 - [An earlier restore excused a lost witness](bugs/an-earlier-restore-excused-a-lost-witness.md)
@@ -878,6 +879,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 **Bugs**
 
+- [A fence ended a sequencer's gap, and hid a lost term](bugs/a-fence-ended-a-gap.md)
 - [A history check lost a port while its node was down](bugs/a-history-check-lost-a-port.md)
 - [A note of ages failed the erasure test](bugs/a-note-of-ages-failed-the-erasure-test.md)
 - [A squash reverted five commits](bugs/a-squash-reverted-five-commits.md)
