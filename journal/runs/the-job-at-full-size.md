@@ -88,6 +88,9 @@ This is one run, with the seed 27012. It has the new follower, the reads ahead o
 
 We had expected the prefixes' limit to bind. It hardly did: 0.4% of the reads were refused.
 
+**Neither index was verified.** `verify` first compares a followed table with its source. That reads the files in their order, so all 400 tasks were in one day's prefix and got 503. Workers were set aside for it, for up to 160 s, and after six minutes the request failed with the store's error.
+The benchmark then ended without judging its answers. It had checked each row's values and each read's freshness as they came, with no fault, but not whether a row was missing or dead.
+
 ## The third question
 
-**What does the imported job take, and what does the death of its sequencer at 90% add?** An earlier run on 193 machines saw commits pause for 5.3 s there, and no run on one machine has shown that. The stores already hold the table, so this takes the same lease for ten more minutes.
+**Are the followed job's answers right, how long do its lookups take, and what does the death of its sequencer at 90% add?** The stores already hold the table, so this takes the same lease for another quarter of an hour, without the verification.
