@@ -10,6 +10,7 @@ import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.change.SnapshotsFollowed;
+import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -138,13 +139,16 @@ final class Recorder {
         return evidence;
     }
 
-    /** A request that was lost in an outage may hang for long, so a worker then takes the step. */
+    /**
+     * A request that was lost in an outage may hang for long, so a worker then takes the step. But that would expire the instants
+     * that reads have named, so a step that they can name waits until the request has failed.
+     */
     private Optional<Evidence> unlessStalled(CompletableFuture<Optional<Evidence>> reading) {
         while (!term.scheduler().awaitDone(reading, LONGEST_READ)) {
             if (!term.lifetime().alive()) {
                 throw Term.ended();
             }
-            if (term.board().slots() > 0) {
+            if (term.board().slots() > 0 && !SnapshotInstants.mayNameNext(term.state())) {
                 return Optional.empty();
             }
         }

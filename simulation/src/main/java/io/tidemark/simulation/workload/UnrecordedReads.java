@@ -65,6 +65,8 @@ final class UnrecordedReads {
 
     private void read(Runnable beforeReadingAgain) {
         TableState state = oracle.state();
+        // The store may have a slot that nobody has been told of yet.
+        long floor = oracle.acknowledged();
         List<Index> ready =
                 state.indexes().values().stream().filter(Index::ready).toList();
         Index index = ready.isEmpty() || dice.chance(0.2) ? null : dice.oneOf(ready);
@@ -89,7 +91,7 @@ final class UnrecordedReads {
             ReadOptions again = options.withAt(first.reply.instant());
             checkWithLaterPages(question, again, ask(question, again), snapshot);
         } catch (TidemarkException e) {
-            if (!isTrue(e, state, index, first)) {
+            if (!isTrue(e, Math.min(floor, state.instant()), index, first)) {
                 throw e;
             }
         }
@@ -132,12 +134,11 @@ final class UnrecordedReads {
         }
     }
 
-    private boolean isTrue(TidemarkException error, TableState before, @Nullable Index index, @Nullable Page first) {
+    private boolean isTrue(TidemarkException error, long floor, @Nullable Index index, @Nullable Page first) {
         TableState now = oracle.state();
         boolean indexWent = index != null
                 && oracle.anyStateSince(
-                        before.instant(),
-                        state -> !(state.indexes().get(index.id()) instanceof Index same && same.ready()));
+                        floor, state -> !(state.indexes().get(index.id()) instanceof Index same && same.ready()));
         return switch (error.code()) {
             case EXPIRED -> first != null && isGone(first, now);
             // An odd worker may be the only one left, and then its word is all there is.

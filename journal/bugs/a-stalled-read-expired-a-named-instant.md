@@ -1,0 +1,14 @@
+# A stalled read of the follower expired an instant that a read had named
+
+**Seen** in seed 2190. A fresh read named the instant of a snapshot that the log did not have yet. The sequencer's read of that commit's files was then held up for 4 s, and the instant was `expired` although the source had everything. No release has it.
+
+**Cause.** A step that the sequencer has not read in 4 s went to a worker. A worker's step need not number the files as a read did, so it gets no name, and all names that reads have given after it expire. Two changes that were each right had met.
+
+**Fix.** A step that reads can name waits until its request has been answered or has failed. That costs time after an outage, and no instant.
+
+**What stays.** Any other reason to give a worker a step that another server's read has taken has the same effect, such as a sequencer with a smaller heap. The cure is one order of files for both ways, so that a worker's step keeps its name. Only the seeds guard the fix: it has no story and no mutation yet.
+
+## Two more seeds, where the check was wrong
+
+In seeds 348 and 1935 a lookup was told that an index was still building, while the store already had the record that it was ready. That slot's second put was still unanswered, so nobody had been told of it, and the nodes trusted clocks and asked the sequencer. The answer was right.
+The check of such reads counted from the store's last slot. It now counts from the last acknowledged instant, as the check of all other reads does.
