@@ -159,8 +159,10 @@ public final class TermWriter implements SlotWriter {
                     LongSupplier witnessed =
                             losses.isWithin(confirmedNanos, LossCheck.GAP) ? () -> 0 : losses.askHighestWitnessed();
                     return confirm(names).map(stored -> {
+                        boolean sound = stored && !hidesALoss(names, witnessed.getAsLong() >= slot);
+                        // Only now, since a try that fails must leave the gap to the next.
                         confirmedNanos = startNanos;
-                        return stored && !hidesALoss(names, witnessed.getAsLong() >= slot);
+                        return sound;
                     });
                 })
                 .orElse(false);
