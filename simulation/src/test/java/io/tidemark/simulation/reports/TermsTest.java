@@ -357,6 +357,21 @@ class TermsTest {
     }
 
     @Test
+    void aFailedLookAtTheWitnessIsNoAnswer() {
+        tell(first -> {
+            new Server().lead();
+            scheduler.sleep(Duration.ofSeconds(1));
+            lose(".*(ballot|opening).*");
+            first.before("list witness/.*", () -> {
+                throw ErrorCode.UNAVAILABLE.error("Slow down");
+            });
+
+            assertThatThrownBy(() -> first.record("lost")).hasMessageContaining("unknown");
+            assertThatThrownBy(new Server()::read).isInstanceOf(DamagedObjectException.class);
+        });
+    }
+
+    @Test
     void aBlankBucketIsNoLog() {
         tell(first -> {
             Server reader = new Server().loaded();

@@ -169,7 +169,7 @@ public final class LossCheck {
                 separateStore ? scheduler.fork(log.nearWitness()::highest) : CompletableFuture.completedFuture(0L);
         return () -> Math.max(
                 scheduler.await(near),
-                scheduler.awaitDone(witnessed, WITNESS_WAIT) && !witnessed.isCompletedExceptionally()
+                scheduler.awaitDone(witnessed, WITNESS_WAIT) && !(separateStore && witnessed.isCompletedExceptionally())
                         ? scheduler.await(witnessed)
                         : 0);
     }

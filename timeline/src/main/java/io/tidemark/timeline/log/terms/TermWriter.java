@@ -89,11 +89,11 @@ public final class TermWriter implements SlotWriter {
     /** Returns a listing with all that earlier terms can ever confirm. */
     private Optional<Top> depose(Term next, Top before, Head known) {
         term = next;
-        LongSupplier witnessed = losses.askHighestWitnessed();
         scheduler.start(() -> log.holderOfEnd(before));
         Pair ballot = new Segment(term, 0, Kind.BALLOT, 0).fence();
         return insistence
                 .persistently(() -> {
+                    LongSupplier witnessed = losses.askHighestWitnessed();
                     put(ballot, Fence.blank());
                     losses.reachAtLeast(witnessed.getAsLong());
                     long promised = losses.mustReach();
