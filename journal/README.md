@@ -270,6 +270,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A scan missed an overwritten manifest](bugs/a-scan-missed-an-overwritten-manifest.md)
 - [A source erased its partitions, and overwritten rows came back](bugs/a-source-erased-its-partitions.md)
 - [A source that demands its own plans was read whole](bugs/a-source-that-demands-its-own-plans-was-read-whole.md)
+- [A stalled read of the follower expired an instant that a read had named](bugs/a-stalled-read-expired-a-named-instant.md)
 - [A Delta table at level 4 confused two spellings](bugs/a-table-at-level-4-confused-two-spellings.md)
 - [A vacuum during an inquiry failed a build](bugs/a-vacuum-during-an-inquiry-failed-a-build.md)
 - [A waiting read cost a snapshot](bugs/a-waiting-read-cost-a-snapshot.md)

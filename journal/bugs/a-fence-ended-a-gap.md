@@ -10,3 +10,10 @@ A sequencer had been deposed and did not know it. Its successor committed five s
 The first slot of a term now asks the witness, beside its listing, so it takes no more turns. `TermsTest.aNewSegmentDoesNotSpare…` has the story, and the mutation is `gap-past-a-fence`.
 
 The Spin model could not have found it, since it has no witness.
+
+## Two more holes, found by a second reader
+
+- The gap ended before the witness's answer had been used. If that step met one 503, the next try did not ask again. Now only a finished check ends it.
+- A look at the witness that failed counted as no entry, also where the witness is in the log's own store. Now the slot is tried again. A successor also asks again in each of its tries.
+
+Both of these have a case in `TermsTest` that failed before, apart from the successor's. **A look that takes over 0.5 s still counts as no entry,** so that a slow witness does not hold commits up.
