@@ -1,11 +1,13 @@
 package io.tidemark.bench;
 
 import io.tidemark.bench.rig.Console;
+import io.tidemark.bench.rig.ImitatedS3;
 import io.tidemark.bench.rig.Rig;
 import io.tidemark.bench.rig.RigOptions;
 import io.tidemark.bench.scenario.Report;
 import io.tidemark.bench.scenario.Trial;
 import io.tidemark.bench.workload.Workload;
+import io.tidemark.core.SystemScheduler;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import picocli.CommandLine.Mixin;
@@ -32,7 +34,9 @@ abstract class ScenarioCommand implements Callable<Integer> {
     Report report() {
         Workload workload = new Workload(table.shape(), traffic.traffic());
         Function<Trial, Report> scenario = scenario();
-        try (Rig rig = new Rig(rigOptions, new Console(command.commandLine().getErr()));
+        try (SystemScheduler scheduler = new SystemScheduler();
+                ImitatedS3 s3 = rigOptions.needsGateway() ? new ImitatedS3(rigOptions, scheduler) : null;
+                Rig rig = new Rig(rigOptions, new Console(command.commandLine().getErr()), s3);
                 Trial trial = new Trial(rig, workload, traffic.settings())) {
             return scenario.apply(trial);
         }

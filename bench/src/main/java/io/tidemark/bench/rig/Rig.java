@@ -51,6 +51,10 @@ public final class Rig implements AutoCloseable {
             throw ErrorCode.INVALID.error(
                     "Cannot use --url without --data: name a place that the cluster imports from");
         }
+        if (options.needsGateway() && s3 == null) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot use --gateway, --aws-path or --put-and-list-millis with this benchmark");
+        }
         this.local = options.urls.isEmpty()
                 ? new LocalSetup(
                         options, "tidemark-bench-" + scheduler.uniqueName().substring(0, 8), s3)
@@ -179,8 +183,10 @@ public final class Rig implements AutoCloseable {
 
     public Map<String, Object> describe() {
         Map<String, Object> facts = new LinkedHashMap<>();
-        facts.put("store", local == null ? "given" : options.minio ? "minio" : "folder");
-        facts.put("store_delay", options.storeDelay);
+        facts.put("store", local == null ? "given" : options.minio || options.needsGateway() ? "minio" : "folder");
+        facts.put("store_delay", options.storeDelay || options.needsGateway());
+        facts.put("aws_path", options.awsPath);
+        facts.put("put_and_list_millis", options.putAndListMillis);
         facts.put("servers", servers.size());
         facts.put("workers", workers.size());
         facts.put("crowd", options.crowd);

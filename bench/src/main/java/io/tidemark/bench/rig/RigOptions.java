@@ -8,6 +8,8 @@ import picocli.CommandLine.Option;
 
 /** The flags that say what a benchmark runs on. */
 public final class RigOptions {
+    private static final int USUAL_MILLIS = 30;
+
     @Option(names = "--dir", description = "Where the run's own folder goes. Default: the temporary folder.")
     Path dir = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -48,6 +50,11 @@ public final class RigOptions {
     boolean storeDelay;
 
     @Option(
+            names = "--gateway",
+            description = "Start MinIO behind a gateway that has S3's delay. The next two imply it.")
+    boolean gateway;
+
+    @Option(
             names = "--aws-path",
             description = "Behind the gateway, run the code that AWS gets. Default: a self-hosted store's.")
     boolean awsPath;
@@ -55,7 +62,7 @@ public final class RigOptions {
     @Option(
             names = "--put-and-list-millis",
             description = "The gateway's median delay of puts and listings. Default: ${DEFAULT-VALUE}, as for reads.")
-    int putAndListMillis = 30;
+    int putAndListMillis = USUAL_MILLIS;
 
     @Option(
             names = "--catalog-millis",
@@ -135,6 +142,10 @@ public final class RigOptions {
     /** Port 0 stands for a free one. */
     URI gatewayAddress() {
         return URI.create("http://" + (listen == null ? "127.0.0.1:0" : listen));
+    }
+
+    public boolean needsGateway() {
+        return gateway || awsPath || putAndListMillis != USUAL_MILLIS;
     }
 
     List<String> minioLauncher() {
