@@ -6,7 +6,7 @@ import io.tidemark.timeline.state.TableState;
 public record Head(long slot, String token, TableState state) {
     public static final Head START = new Head(0, "", TableState.UNBORN);
 
-    private static final int LEVEL_OF_TERMS = 6;
+    private static final int LEVEL_OF_TERMS = 99;
 
     /** No other token has it, since they are all hexadecimal. */
     private static final String BY_TERMS = "~";

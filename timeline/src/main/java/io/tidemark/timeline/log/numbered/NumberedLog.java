@@ -238,6 +238,11 @@ public final class NumberedLog {
         }
     }
 
+    /** Stands for the listing that would also show the origin, the slot's tag and any later boundary. */
+    boolean isListed(long slot) {
+        return slotsAfter(slot - 1, 4).anyMatch(slot(slot)::equals);
+    }
+
     boolean exists(long slot) {
         return store.stat(slot(slot)).isPresent();
     }

@@ -29,6 +29,9 @@ final class NumberedWriter implements SlotWriter {
     /** Whether no other server had come as far as the slot, by requests that began at that time. */
     private record Look(long slot, long nanos, CompletableFuture<Boolean> free) {}
 
+    /** Without it the model forks after one swap and one lost object. */
+    private static final boolean TWIN_IN_ITS_OWN_TURN = System.getenv("TIDEMARK_FOLDED_SAFELY") != null;
+
     private final NumberedLog log;
     private final LossCheck losses;
     private final Scheduler scheduler;
@@ -60,22 +63,31 @@ final class NumberedWriter implements SlotWriter {
         return !restored && finishesStalledPutAfter(end) ? Optional.empty() : Optional.of(end);
     }
 
-    @Override
-    public synchronized void lookAhead(Head head) {
-        long slot = head.slot() + 1;
-        OptionalLong last =
-                look instanceof Look known && known.slot == slot ? OptionalLong.of(known.nanos) : lastPutNanos;
-        if (copiesAfter(head)
-                && last.isPresent()
-                && scheduler.since(last.getAsLong()).compareTo(LossCheck.GAP.dividedBy(2)) >= 0) {
-            List<BooleanSupplier> checks =
-                    List.of(() -> isFirstAt(slot), () -> isAboveBoundary(slot), () -> isPastCheckpoints(slot));
-            look = new Look(slot, scheduler.nanoTime(), scheduler.fork(() -> allHold(checks)));
+    /** Only the requests of a sequencer in its stride. Takeovers, trims and reads are still those of the numbered log. */
+    private boolean writeFolded(Head next, byte[] bytes) {
+        long slot = next.slot();
+        if (!put(slot, bytes, () -> false)) {
+            return false;
         }
+        CompletableFuture<Boolean> twin = scheduler.fork(() -> insistence
+                .firstAnswer(overdueFor(bytes), () -> Optional.of(log.copies().put(slot, bytes)))
+                .orElse(false));
+        if (TWIN_IN_ITS_OWN_TURN) {
+            scheduler.await(twin);
+        }
+        if (!promptly(() -> Optional.of(log.isListed(slot))) || !scheduler.await(twin)) {
+            return false;
+        }
+        log.table().note(next);
+        witnesses.forEach(witness -> witness.begin(slot));
+        return true;
     }
 
     @Override
     public boolean write(Head before, Head next, byte[] bytes) {
+        if (lastPutNanos.isPresent() && SlotCopies.mayFollow(next.state())) {
+            return writeFolded(next, bytes);
+        }
         long slot = next.slot();
         if (rightOfWay.isAsked(before.state().leader().epoch(), !isGapSince(lastEndNanos)) && losesInAPause(slot)) {
             return false;
