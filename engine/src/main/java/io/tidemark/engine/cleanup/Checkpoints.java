@@ -75,7 +75,7 @@ public final class Checkpoints {
         Checkpoint previous = last;
         Head head = timeline.known();
         if (head.slot() >= slotOfNext(previous, term.settings())) {
-            follow(previous, head);
+            follow(previous);
         } else if (isOld(head)) {
             replaceLog(true);
         }
@@ -87,7 +87,7 @@ public final class Checkpoints {
             Checkpoint previous = timeline.log().latestCheckpoint();
             Head head = timeline.known();
             if (previous.slot() < head.slot()) {
-                follow(previous, head);
+                follow(previous);
             } else if (previous.slot() == head.slot()) {
                 // That it is listed does not show that it can be read.
                 write(head);
@@ -95,11 +95,12 @@ public final class Checkpoints {
         }
     }
 
-    private void follow(Checkpoint previous, Head head) {
+    private void follow(Checkpoint previous) {
+        Head head = term.sequencer().cut();
         write(head);
-        // The boundary stays one checkpoint behind, so that followers go on reading slots.
+        // The trim stays one checkpoint behind, so that followers go on reading slots.
         if (previous.slot() > 1) {
-            // What lies below the boundary is rare and slow to list, but must be erased too.
+            // What earlier trims have left is rare and slow to list, but must be erased too.
             if (!isSweepDue(head)) {
                 timeline.log().trimFromBoundaryThrough(previous.slot());
             } else {
@@ -125,7 +126,7 @@ public final class Checkpoints {
      * @param erasing also looks for stray pages, however many there are to list
      */
     public void replaceLog(boolean erasing) {
-        Head head = timeline.known();
+        Head head = term.sequencer().cut();
         write(head);
         if (erasing || isSweepDue(head)) {
             sweptNanos = term.scheduler().nanoTime();

@@ -34,7 +34,7 @@ public final class DroppedTableObjects {
                         .toList());
             }
         }
-        timeline.log().keepOnlyACheckpoint(head);
+        timeline.keepOnlyACheckpoint(head);
         TablePaths paths = head.state().paths();
         store.discardUnfinished(
                 List.of(paths.root(), paths.incoming(), TableLog.folderOf(paths.tableId())),

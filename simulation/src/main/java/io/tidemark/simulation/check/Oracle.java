@@ -85,7 +85,6 @@ public final class Oracle implements StoreWatcher {
     private final List<BiConsumer<Change, TableState>> watchers = new ArrayList<>();
     private final List<TableState> statesBySlot = new ArrayList<>(List.of(TableState.UNBORN));
     private long slots;
-    private long checkpointed;
     private byte @Nullable [] onlyCopied;
     /** The slots that the log has passed while they had only their copies, with those copies. */
     private final Map<Long, byte[]> hole = new HashMap<>();
@@ -335,17 +334,6 @@ public final class Oracle implements StoreWatcher {
                         .allMatch(id -> state().files().find(id) != null);
     }
 
-    void noteCheckpoint() {
-        checkpointed = Math.max(checkpointed, new TableLog(objects, state().id()).latestCheckpointSlot());
-    }
-
-    /** A stub overwrites what the slot held. */
-    void checkStub(String location) {
-        noteCheckpoint();
-        Violation.unless(
-                slotOf(location) <= checkpointed, () -> location + " became a stub, and no checkpoint has passed it");
-    }
-
     private static long slotOf(String location) {
         return Long.parseLong(location.substring(location.lastIndexOf('/') + 1));
     }
@@ -375,7 +363,18 @@ public final class Oracle implements StoreWatcher {
             hole.put(slots, onlyCopied);
         }
         onlyCopied = copy ? bytes : null;
-        Violation.unless(slot == ++slots, () -> "Slot " + slot + " was written before slot " + slots);
+        Violation.unless(slot == slots + 1, () -> "Slot " + slot + " was written before slot " + (slots + 1));
+        decide(bytes);
+    }
+
+    /** The next slot of the history is this batch. */
+    void decide(byte[] bytes) {
+        String location = "slot " + ++slots;
+        if (onlyCopied != null && !Arrays.equals(onlyCopied, bytes)) {
+            // A term follows the seal of a numbered log.
+            hole.put(slots - 1, onlyCopied);
+            onlyCopied = null;
+        }
         Batch batch = TableLog.decode(bytes, location);
         world.reachIf(
                 batch.changes().stream().filter(Committed.class::isInstance).count() > 1,

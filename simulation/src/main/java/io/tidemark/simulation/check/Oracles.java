@@ -31,6 +31,7 @@ public final class Oracles implements StoreWatcher {
     private final String mainName;
     private final Oracle main;
     private final Map<String, Oracle> byId = new HashMap<>();
+    private final Map<String, TermHistory> termsById = new HashMap<>();
 
     /** The main table's oracle is there before its table, which is created only once. */
     public Oracles(World world, Faults faults, ObjectStore objects, String mainName, Schema mainSchema) {
@@ -59,10 +60,8 @@ public final class Oracles implements StoreWatcher {
 
     @Override
     public void stored(String location, byte[] bytes) {
-        if (location.contains("/checkpoints/")) {
-            of(tableIdIn(location)).noteCheckpoint();
-        } else if (location.contains("/slots/") && SlotCopies.isClaim(bytes.length)) {
-            of(tableIdIn(location)).checkStub(location);
+        if (TermHistory.isOfASegment(location)) {
+            termsOf(tableIdIn(location)).stored(location, bytes);
         } else if (location.contains("/slots/")) {
             byId.computeIfAbsent(tableIdIn(location), _ -> oracleOf(TableLog.decode(bytes, location)))
                     .stored(location, bytes);
@@ -77,6 +76,17 @@ public final class Oracles implements StoreWatcher {
         if (byId.get(tableIdIn(location)) instanceof Oracle owner) {
             owner.deleting(location);
         }
+        if (TermHistory.isOfASegment(location)) {
+            termsOf(tableIdIn(location)).deleting(location);
+        }
+    }
+
+    private TermHistory termsOf(String id) {
+        Oracle owner = of(id);
+        return termsById.computeIfAbsent(
+                id,
+                _ -> new TermHistory(
+                        world, owner::slots, new TableLog(objects, id)::latestCheckpointSlot, owner::decide));
     }
 
     private Oracle oracleOf(Batch first) {

@@ -42,13 +42,17 @@ public final class Losses {
 
     public void tryOne() {
         if (!table.header().dropped()) {
+            boolean byTerms = !inLog("terms/").isEmpty();
+            if (byTerms && inLog("terms/").stream().allMatch(name -> name.contains("origin"))) {
+                return;
+            }
             List<Runnable> kinds = List.of(
-                    this::loseNewestSlots,
+                    byTerms ? this::loseNewestSlotsOfTerms : this::loseNewestSlots,
                     this::loseCatalogEntry,
                     this::loseRecordOfDeletes,
                     this::losePage,
-                    this::loseBoundary,
-                    this::loseFence);
+                    byTerms ? this::loseOneOfTwins : this::loseBoundary,
+                    byTerms ? this::loseSuccessorsTerm : this::loseFence);
             cluster.world().dice().oneOf(kinds).run();
             new Setbacks(client.process(), cluster.world().dice(), table.header()).tryOne();
         }
@@ -61,8 +65,7 @@ public final class Losses {
         List<String> slots = inLog("slots/");
         if (earlier.isEmpty()
                 || !slots.contains(earlier.getLast())
-                || new TableLog(cluster.storeOf(client.process()), table.id()).latestCheckpointSlot()
-                        >= numberOf(earlier.getLast())) {
+                || checkpointedSlot() >= numberOf(earlier.getLast())) {
             return;
         }
         slots.subList(slots.indexOf(earlier.getLast()), slots.size()).forEach(cluster.oracle()::sabotage);
@@ -70,6 +73,65 @@ public final class Losses {
                 .sabotage(Witness.folderOf(table.id()) + earlier.getLast().replaceFirst(".*/", "copies/"));
         cluster.servers().forEach(Machine::restart);
         expectDamage("A log without its newest slots", earlier.getLast(), client::table);
+    }
+
+    private void loseNewestSlotsOfTerms() {
+        long first = cluster.oracle().slots();
+        client.process().sleep(SETTLING);
+        stopServers();
+        List<String> slots = inLog("terms/").stream()
+                .filter(name -> name.contains("-slot-") && Long.parseLong(name.replaceAll(".*-|\\.[ab]$", "")) >= first)
+                .toList();
+        if (checkpointedSlot() >= first || slots.stream().noneMatch(name -> name.contains("-slot-" + first + "."))) {
+            return;
+        }
+        slots.forEach(cluster.oracle()::sabotage);
+        cluster.servers().forEach(Machine::restart);
+        expectDamage("A log without its newest slots", "-slot-", client::table);
+    }
+
+    /** Of the origin, a ballot, a fence or a slot. */
+    private void loseOneOfTwins() {
+        client.process().sleep(SETTLING);
+        stopServers();
+        List<String> names = inLog("terms/");
+        String lost = cluster.world().dice().oneOf(names.subList(0, Math.min(names.size(), 10)));
+        if (names.contains(lost.replaceFirst(".$", lost.endsWith("a") ? "b" : "a"))) {
+            cluster.oracle().sabotage(lost);
+        }
+        cluster.servers().forEach(Machine::restart);
+        insist(client::table);
+        insist(() -> client.execute(new Clean(null, false)));
+    }
+
+    /** The deposed sequencer's listing then shows no later term. Its state shows at once if it believes that. */
+    private void loseSuccessorsTerm() {
+        if (cluster.servers().size() < 2 || table.following() != null) {
+            return;
+        }
+        insist(() -> addColumn(client));
+        Machine deposed = cluster.sequencer();
+        List<Machine> others = cluster.servers().stream()
+                .filter(server -> !server.equals(deposed))
+                .toList();
+        deposed.process().pause();
+        client.process().sleep(Duration.ofMillis(500));
+        List<String> before = inLog("terms/");
+        long known = cluster.oracle().slots();
+        insist(() -> addColumn(client.through(others.getFirst())));
+        client.process().sleep(SETTLING);
+        others.forEach(Machine::crash);
+        client.process().sleep(SETTLING);
+        if (checkpointedSlot() <= known) {
+            inLog("terms/").stream().filter(name -> !before.contains(name)).forEach(cluster.oracle()::sabotage);
+        }
+        deposed.process().resume();
+        client.process().launch(() -> attempt(() -> addColumn(client.through(deposed))));
+        client.process().sleep(SETTLING);
+    }
+
+    private long checkpointedSlot() {
+        return new TableLog(cluster.storeOf(client.process()), table.id()).latestCheckpointSlot();
     }
 
     private void loseCatalogEntry() {

@@ -167,7 +167,7 @@ final class Setbacks {
             long acknowledged = scheduler
                     .await(sequencer.submit(new Fenced("server"), Duration.ZERO))
                     .instant();
-            loseNewestSlot();
+            objects.delete(namesOfNewestSlot().subList(0, 1));
             Violation.unless(
                     follower.fresh().state().instant() == acknowledged,
                     () -> "A log without its last slot was taken for whole");
@@ -181,7 +181,7 @@ final class Setbacks {
         try (Sequencer deposed = lead(timeline(SlotNotes.NONE), 0)) {
             Timeline successor = timeline(SlotNotes.NONE);
             record(successor, 0);
-            successor.log().keepOnlyACheckpoint(successor.known());
+            successor.keepOnlyACheckpoint(successor.known());
             Violation.unless(
                     !Client.succeeds(() -> scheduler.await(deposed.submit(new Fenced("server"), Duration.ZERO))),
                     () -> "A deposed sequencer acknowledged a record in a trimmed slot");
@@ -262,9 +262,21 @@ final class Setbacks {
         };
     }
 
+    /** Until its witness has landed, a slot of a term has only its twin to show for it. */
     private void loseNewestSlot() {
-        objects.delete(
-                List.of(locationsIn(TableLog.folderOf(header.id()) + "slots/").getLast()));
+        if (namesOfNewestSlot().size() > 1) {
+            scheduler.sleep(Duration.ofMillis(100));
+        }
+        objects.delete(namesOfNewestSlot());
+    }
+
+    private List<String> namesOfNewestSlot() {
+        String log = TableLog.folderOf(header.id());
+        List<String> twins = locationsIn(log + "terms/").stream()
+                .filter(name -> name.contains("-slot-"))
+                .limit(2)
+                .toList();
+        return twins.isEmpty() ? List.of(locationsIn(log + "slots/").getLast()) : twins;
     }
 
     private List<String> locationsIn(String folder) {

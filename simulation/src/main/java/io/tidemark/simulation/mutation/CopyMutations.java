@@ -51,7 +51,7 @@ final class CopyMutations {
                             "A reader crosses every slot that has only its copy",
                             "Stop at the second",
                             new Edit("NumberedReader", "log.stalledSlots().mayHavePassed(end.slot() + 1)", "false"))
-                    .shownBy("StalledPutTest#severalStalls*"),
+                    .shownBy("NumberedStallsTest#severalStalls*"),
             new Mutation(
                             "slot-after-claim",
                             "Where a store can be swapped, a slot is read back after the claim",
@@ -78,25 +78,25 @@ final class CopyMutations {
                                     "StalledSlots",
                                     "log.copies().put(slot, batch)",
                                     "log.copies().put(slot, batch) || true"))
-                    .shownBy("StalledPutTest#aClaimed*"),
+                    .shownBy("NumberedStallsTest#aClaimed*"),
             new Mutation(
                             "hole-filled",
                             "A trim first waits for a stalled put",
                             "Trim around it",
                             new Edit("NumberedLog", "stalledSlots().fillHolesThrough(checkpointSlot);", ""))
-                    .shownBy("StalledPutTest#aTrim*"),
+                    .shownBy("NumberedStallsTest#aTrim*"),
             new Mutation(
                             "late-put-marked",
                             "A trim leaves stubs where a put has got no answer",
                             "Mark none",
                             new Edit("NumberedWriter", "!answered.isDone() ||", ""))
-                    .shownBy("StalledPutTest#aPutThatIsOnItsWay*"),
+                    .shownBy("NumberedStallsTest#aPutThatIsOnItsWay*"),
             new Mutation(
                             "lost-puts-marked",
                             "A trim leaves stubs where a lost sequencer was writing",
                             "Mark none",
                             new Edit("NumberedWriter", "markPutsOfTheLastSequencer(before);", ""))
-                    .shownBy("StalledPutTest#norCanThat*"));
+                    .shownBy("NumberedStallsTest#norCanThat*"));
 
     private CopyMutations() {}
 }

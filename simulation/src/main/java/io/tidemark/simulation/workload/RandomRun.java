@@ -53,6 +53,9 @@ public final class RandomRun {
         chooseWhoTrustsClocks();
         if (dice.chance(0.3)) {
             upgradeDuringTheRun();
+        } else if (dice.chance(0.2)) {
+            world.note(() -> "The feature level stays at that of the last release");
+            cluster.releaseLevelOn(_ -> false);
         }
         if (dice.chance(SHARE_WITH_SEVERAL_STORES)) {
             cluster.addStores(dice.between(1, 2), dice.among(0, 0, 2));

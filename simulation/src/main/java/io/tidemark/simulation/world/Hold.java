@@ -20,6 +20,10 @@ public final class Hold {
         return waiter.await(caught);
     }
 
+    public boolean isCaught() {
+        return caught.isDone();
+    }
+
     public void release() {
         release(Fate.DELIVERED);
     }

@@ -1,5 +1,7 @@
 package io.tidemark.simulation.reports;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.Arguments;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -45,9 +47,9 @@ class BlankStoreTest {
     }
 
     @ParameterizedTest
-    @EnumSource
-    void noCommitIsAcknowledged(Blank blank) {
-        tell(blank, (story, swap) -> {
+    @MethodSource("blanksAndLogs")
+    void noCommitIsAcknowledged(Blank blank, Story.Log log) {
+        tell(blank, log, (story, swap) -> {
             Write write = story.request(story.upload(story.spec(), row(1, "second")));
             Runnable swapBack = swap.get();
 
@@ -61,11 +63,11 @@ class BlankStoreTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"MAIN_STORE_WITH_THE_LOG", "LOG_STORE"})
-    void aSlotThatWentThereBetweenTwoSightingsOfTheClaimIsNotAcknowledged(Blank blank) {
-        tellOfAHost(blank, story -> {
+    @MethodSource("blanksAndLogs")
+    void aSlotThatWentThereBetweenTwoSightingsOfTheClaimIsNotAcknowledged(Blank blank, Story.Log log) {
+        tellOfAHost(blank, log, story -> {
             Write write = story.request(story.upload(story.spec(), row(1, "second")));
-            story.cluster.faults().swallow(name -> name.matches(".*/(slots|copies)/.*"), Duration.ofMillis(500));
+            story.cluster.faults().swallow(name -> name.matches(".*(/slots/|/copies/|-slot-).*"), Duration.ofMillis(500));
 
             story.await("the commit", () -> Client.succeeds(() -> story.client.commit(write)));
 
@@ -76,7 +78,7 @@ class BlankStoreTest {
     @ParameterizedTest
     @EnumSource(names = {"MAIN_STORE_WITH_THE_LOG", "MAIN_STORE_BESIDE_THE_LOG"})
     void aPartThatIsGoneOnceTheClaimIsBackIsNotCommitted(Blank blank) {
-        tellOfAHost(blank, story -> {
+        tellOfAHost(blank, Story.Log.BY_TERMS, story -> {
             Write write = story.request(story.upload(story.spec(), row(1, "second")));
             List<Hold> looks = holdLooksForTheClaim(story, "server");
             CompletableFuture<Boolean> commit = story.meanwhile(writer -> Client.succeeds(() -> writer.commit(write)));
@@ -100,7 +102,7 @@ class BlankStoreTest {
 
     @Test
     void aSlotThatIsGoneOnceTheClaimIsBackIsNotBelieved() {
-        tellOfAHost(Blank.LOG_STORE, story -> {
+        tellOfAHost(Blank.LOG_STORE, Story.Log.NUMBERED, story -> {
             Timeline reader = new Timeline(
                     new TableLog(story.client.store(), story.state().id()), story.client.process());
             long slot = reader.fresh().slot();
@@ -122,6 +124,11 @@ class BlankStoreTest {
         });
     }
 
+    static Stream<Arguments> blanksAndLogs() {
+        return Stream.of(Blank.values())
+                .flatMap(blank -> Stream.of(Story.Log.values()).map(log -> Arguments.of(blank, log)));
+    }
+
     private static List<Hold> holdLooksForTheClaim(Story story, String process) {
         return Stream.generate(() -> story.hold(call ->
                         call.from().startsWith(process) && call.subject().endsWith(WatchedStore.CLAIM)))
@@ -129,16 +136,17 @@ class BlankStoreTest {
                 .toList();
     }
 
-    private static void tellOfAHost(Blank blank, Consumer<Story> script) {
-        tell(blank, (story, _) -> {
+    private static void tellOfAHost(Blank blank, Story.Log log, Consumer<Story> script) {
+        tell(blank, log, (story, _) -> {
             story.cluster.faults().letStoreLockNames();
             script.accept(story);
         });
     }
 
-    @Test
-    void aBlankLogDoesNotPassForOneThatHasEnded() {
-        tell(Blank.LOG_STORE, (story, swap) -> {
+    @ParameterizedTest
+    @EnumSource
+    void aBlankLogDoesNotPassForOneThatHasEnded(Story.Log log) {
+        tell(Blank.LOG_STORE, log, (story, swap) -> {
             Timeline reader = new Timeline(
                     new TableLog(story.client.store(), story.state().id()), story.client.process());
             reader.fresh();
@@ -192,8 +200,8 @@ class BlankStoreTest {
         }
     }
 
-    private static void tell(Blank blank, BiConsumer<Story, Supplier<Runnable>> script) {
-        Cluster cluster = Story.ofQuickNodes(1, Story.TAGGED);
+    private static void tell(Blank blank, Story.Log log, BiConsumer<Story, Supplier<Runnable>> script) {
+        Cluster cluster = log.in(Story.ofQuickNodes(1, Story.TAGGED));
         FurtherStores stores = cluster.addStores(0, 0, blank != Blank.MAIN_STORE_WITH_THE_LOG);
         Story.tell(cluster, 2, story -> {
             story.write(row(0, "first"));

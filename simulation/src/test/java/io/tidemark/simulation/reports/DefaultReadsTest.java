@@ -97,7 +97,7 @@ class DefaultReadsTest {
     void concurrentLookupsShareTheirRequests() {
         tell(1, story -> {
             List<Call> slots = new ArrayList<>();
-            watchStore(story, call -> !call.writes() && call.subject().contains("/slots/"), slots);
+            watchStore(story, call -> !call.writes() && call.subject().contains("/terms/"), slots);
             story.client.ask(
                     "lookups",
                     (server, scheduler) -> scheduler.map(

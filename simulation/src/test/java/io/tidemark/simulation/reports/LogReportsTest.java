@@ -1,5 +1,7 @@
 package io.tidemark.simulation.reports;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.tidemark.simulation.reports.Story.TAGGED;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -47,13 +49,14 @@ class LogReportsTest {
         });
     }
 
-    @Test
-    void report12TheSequencersPutLandsAndItsReplyIsLost() {
-        Story.tell(APPENDING, story -> {
+    @ParameterizedTest
+    @EnumSource
+    void report12TheSequencersPutLandsAndItsReplyIsLost(Story.Log log) {
+        Story.tell(log, APPENDING, story -> {
             story.build(Layout.SORTED, "tag");
             story.client.process().sleep(Duration.ofSeconds(2));
             Write write = story.request(story.upload(story.spec(), row(1, "a")));
-            story.hold(call -> call.writes() && call.subject().contains("/slots/"))
+            story.hold(Story.PUT_OF_A_SLOT)
                     .release(Fate.REPLY_LOST);
 
             long instant = story.client.commit(write);
@@ -63,9 +66,10 @@ class LogReportsTest {
         });
     }
 
-    @Test
-    void report13APausedSequencerWinsASlotThatCleanupHasDeleted() {
-        Story.tell(TAGGED, story -> {
+    @ParameterizedTest
+    @EnumSource
+    void report13APausedSequencerWinsASlotThatCleanupHasDeleted(Story.Log log) {
+        Story.tell(log, TAGGED, story -> {
             story.build(Layout.SORTED, "tag");
             story.client.process().sleep(Duration.ofSeconds(2));
             Machine old = story.cluster.sequencer();
@@ -73,7 +77,7 @@ class LogReportsTest {
                     story.cluster.servers().get(1 - story.cluster.servers().indexOf(old));
             Write write = story.request(story.upload(story.spec(), row(6, "late")));
             Hold copy = story.hold(Story.COPY_OF_A_SLOT);
-            Hold put = story.hold(call -> call.writes() && call.subject().contains("/slots/"));
+            Hold put = story.hold(Story.PUT_OF_A_SLOT);
             CompletableFuture<Long> late =
                     story.meanwhile(writer -> writer.through(old).commit(write));
             String slot = put.awaitCaught(story.client.process()).subject();
@@ -82,17 +86,14 @@ class LogReportsTest {
             story.client.through(successor);
             IntStream.rangeClosed(7, 9).forEach(id -> story.write(row(id, "a")));
             long cleaned = story.client.execute(new Clean(null, false));
-            // The stub that keeps the name from a late put does not stay for ever.
-            assertThat(SlotCopies.isClaim(story.client.store().get(slot).length))
-                    .isTrue();
-            story.client.store().delete(List.of(slot));
+            assertThat(story.cluster.stores(slot)).isFalse();
             copy.release();
             put.release();
             old.process().resume();
 
             // The old sequencer acknowledges nothing itself: it passes the request on to its successor.
             assertThat(story.outcomeOf(late)).isGreaterThan(cleaned);
-            assertThat(story.cluster.world().reached()).contains(RarePath.TRIMMED_SLOT_WON_AGAIN);
+            assertThat(story.cluster.world().reached()).contains(log == Story.Log.NUMBERED ? RarePath.TRIMMED_SLOT_WON_AGAIN : RarePath.WRITTEN_AFTER_A_BALLOT);
             for (Machine server : story.cluster.servers()) {
                 story.client.through(server);
                 assertThat(story.equalToAt(cleaned, "tag", "late")).isEmpty();
@@ -102,14 +103,15 @@ class LogReportsTest {
         });
     }
 
-    @Test
-    void aCommitOfWhichOnlyTheCopyLandedIsKeptByTheSuccessor() {
-        Story.tell(TAGGED, story -> {
+    @ParameterizedTest
+    @EnumSource
+    void aCommitOfWhichOnlyTheCopyLandedIsKeptByTheSuccessor(Story.Log log) {
+        Story.tell(log, TAGGED, story -> {
             story.build(Layout.SORTED, "tag");
             story.client.process().sleep(Duration.ofSeconds(2));
             Machine old = story.cluster.sequencer();
             Write write = story.request(story.upload(story.spec(), row(6, "late")));
-            Hold put = story.hold(call -> call.writes() && call.subject().contains("/slots/"));
+            Hold put = story.hold(Story.PUT_OF_A_SLOT);
             story.meanwhile(writer -> Client.succeeds(() -> writer.through(old).commit(write)));
             String slot = put.awaitCaught(story.client.process()).subject();
             story.await(
@@ -121,7 +123,7 @@ class LogReportsTest {
                     story.cluster.servers().get(1 - story.cluster.servers().indexOf(old)));
             story.write(row(7, "late"));
 
-            assertThat(story.cluster.stores(slot)).isTrue();
+            assertThat(story.cluster.stores(log == Story.Log.NUMBERED ? slot : slot.replaceFirst("a$", "b"))).isTrue();
             assertThat(story.equalTo("tag", "late")).containsExactly(6, 7);
         });
     }

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.reports;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -283,16 +284,17 @@ class PanelTest {
         });
     }
 
-    @Test
-    void aCommitThatWasReadFromItsCopyAloneStaysOnEveryServer() {
-        tell(3, story -> {
+    @ParameterizedTest
+    @EnumSource
+    void aCommitThatWasReadFromItsCopyAloneStaysOnEveryServer(Story.Log log) {
+        tell(3, log::in, story -> {
             Machine sequencer = story.cluster.sequencer();
             Machine cutOff = followerIn(story);
             Write write = story.request(story.upload(story.spec(), row(1, "new")));
             story.cluster
                     .faults()
                     .refuse(
-                            call -> call.writes() && call.subject().contains("/slots/"),
+                            Story.PUT_OF_A_SLOT,
                             _ -> ErrorCode.UNAVAILABLE.error("Away"),
                             FAULT);
             story.meanwhile(writer -> writer.through(sequencer).commit(write));
@@ -311,14 +313,14 @@ class PanelTest {
     @ParameterizedTest
     @CsvSource({"false, true", "true, true", "false, false", "true, false"})
     void aReadThatIsPausedBeforeItsLookForACopyDoesNotGoBack(boolean trimmed, boolean lists) {
-        tell(3, story -> {
+        tell(3, Story.Log.NUMBERED::in, story -> {
             Machine sequencer = story.cluster.sequencer();
             List<Machine> others = story.cluster.servers().stream()
                     .filter(server -> !server.equals(sequencer))
                     .toList();
             Machine late = others.getLast();
             Write write = story.request(story.upload(story.spec(), row(1, "new")));
-            Hold put = story.hold(call -> call.writes() && call.subject().contains("/slots/"));
+            Hold put = story.hold(Story.PUT_OF_A_SLOT);
             story.meanwhile(writer -> writer.through(sequencer).commit(write));
             story.await(
                     "the copy",

@@ -174,24 +174,18 @@ class ProgressTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"PUT_IF_ABSENT", "READ"})
+    @EnumSource(names = {"PUT", "LIST"})
     void oneRequestThatHangsDoesNotStretchALockedStep(Call.Verb verb) {
         Story.tell(1, APPENDING, Retention.DEFAULT, NO_UPKEEP, story -> {
             story.write(row(1, "a"));
             String sequencer = story.cluster.sequencer().name();
-            if (verb == Call.Verb.READ) {
-                // The boundary is read only for a slot that has no copy.
-                story.cluster
-                        .faults()
-                        .refuse(Story.COPY_OF_A_SLOT, _ -> ErrorCode.UNAVAILABLE.error("No copy"), Duration.ofDays(1));
-            }
-            Hold put = story.hold(call -> call.writes() && call.subject().contains("/slots/"));
+            Hold put = story.hold(Story.PUT_OF_A_SLOT);
             CompletableFuture<Long> plan = story.meanwhile(operator -> operator.plan("tag", List.of("tag"), null, 0));
             story.reach(put);
-            Hold slow = verb == Call.Verb.PUT_IF_ABSENT
+            Hold slow = verb == Call.Verb.PUT
                     ? put
                     : story.hold(call ->
-                            call.from().startsWith(sequencer) && call.subject().contains("boundar"));
+                            call.from().startsWith(sequencer) && call.subject().endsWith("/terms/"));
             if (!slow.equals(put)) {
                 put.release();
             }
@@ -253,7 +247,7 @@ class ProgressTest {
             CompletableFuture<Long> compaction = story.meanwhile(operator -> operator.execute(new Compact(false)));
             story.reach(compactor);
             // The plan is decided but not yet published when the compaction takes its last look.
-            Hold put = story.hold(call -> call.writes() && call.subject().contains("/slots/"));
+            Hold put = story.hold(Story.PUT_OF_A_SLOT);
             CompletableFuture<Long> plan = story.meanwhile(operator -> operator.plan("tag", List.of("tag"), null, 0));
             story.reach(put);
             compactor.release();

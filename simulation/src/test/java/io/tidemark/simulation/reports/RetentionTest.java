@@ -26,7 +26,7 @@ class RetentionTest {
             story.client.process().sleep(Duration.ofSeconds(2));
             Machine sequencer = story.cluster.sequencer();
             Write slow = story.request(story.upload(story.spec(), row(1, "b")));
-            Hold put = story.hold(call -> call.writes() && call.subject().contains("/slots/"));
+            Hold put = story.hold(Story.PUT_OF_A_SLOT);
             CompletableFuture<Long> replacing = story.meanwhile(writer -> writer.commit(slow));
             story.reach(put);
             story.client.process().sleep(Duration.ofSeconds(4));

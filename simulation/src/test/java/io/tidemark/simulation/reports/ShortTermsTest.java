@@ -1,5 +1,6 @@
 package io.tidemark.simulation.reports;
 
+import io.tidemark.store.ObjectInfo;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,9 +58,8 @@ class ShortTermsTest {
             story.write(row(1, "a"));
             String firstSlot = story.client
                     .store()
-                    .list(TableLog.folderOf(story.state().id()) + "slots/", 1)
-                    .getFirst()
-                    .location();
+                    .list(TableLog.folderOf(story.state().id()) + "terms/", 9)
+.stream().map(ObjectInfo::location).filter(name -> name.contains("-slot-")).findFirst().orElseThrow();
 
             passLives(story, 2 * PERIOD_SECONDS);
 

@@ -3,244 +3,130 @@ package io.tidemark.simulation.reports;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Envelope;
+import io.tidemark.format.part.PartKind;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Machine;
-import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.world.Call;
-import io.tidemark.simulation.world.Fate;
 import io.tidemark.simulation.world.Hold;
-import io.tidemark.timeline.log.TableLog;
-import io.tidemark.timeline.log.Timeline;
-import io.tidemark.timeline.log.numbered.SlotCopies;
+import io.tidemark.store.ObjectInfo;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** As on MinIO, the put of a slot stalls on its way, and holds up all other puts of that slot. */
+/** A put of a log by terms stalls on its way, and lands much later. */
 class StalledPutTest {
-    private static final Predicate<Call> PUT_OF_A_SLOT =
-            call -> call.verb() == Call.Verb.PUT_IF_ABSENT && call.subject().contains("/slots/");
-
     @Test
-    void theSequencerGoesOnWithinASecond() {
+    void aSlotAndItsTwinHoldNoCommitForASecond() {
         tell(story -> {
-            Stall stall = new Stall(story);
+            List<Hold> puts = List.of(story.hold(Story.PUT_OF_A_SLOT), story.hold(Story.COPY_OF_A_SLOT));
 
-            assertThat(endsWithin(story, stall.commit, 1)).isTrue();
-            assertThat(endsWithin(story, commit(story, stall.sequencer, 3), 1)).isTrue();
-            stall.end();
+            assertThat(endsWithin(story, commit(story, story.cluster.sequencer(), 2), 1)).isTrue();
+            assertThat(puts).allMatch(Hold::isCaught);
         });
     }
 
     @Test
-    void severalStallsInARowHoldNoCommitAndHideNoneFromAReader() {
+    void aFenceWhoseNameStaysLockedHoldsNoCommitForASecond() {
         tell(story -> {
-            Timeline reader = new Timeline(
-                    new TableLog(story.client.store(), story.state().id()), story.client.process());
-            reader.fresh();
-            // The witness would tell the reader how far to go, but reads do without it.
-            story.cluster
-                    .faults()
-                    .refuse(
-                            call -> call.from().equals(story.client.process().name())
-                                    && call.verb() == Call.Verb.LIST
-                                    && call.subject().startsWith("witness/"),
-                            _ -> ErrorCode.UNAVAILABLE.error("Away"),
-                            Duration.ofMinutes(1));
-            List<Stall> stalls = new ArrayList<>();
-
-            for (int i = 0; i < 3; i++) {
-                stalls.add(new Stall(story));
-                assertThat(endsWithin(story, stalls.getLast().commit, 1)).isTrue();
-            }
-
-            assertThat(stalls).noneMatch(stall -> story.cluster.stores(stall.slot));
-            assertThat(reader.fresh().state().instant())
-                    .isGreaterThanOrEqualTo(story.outcomeOf(stalls.getLast().commit));
-            stalls.forEach(Stall::end);
-        });
-    }
-
-    @Test
-    void aSuccessorGoesOnPastTwoStalls() {
-        tell(story -> {
-            Stall first = new Stall(story);
-            story.outcomeOf(first.commit);
-            Stall second = new Stall(story);
-            second.sequencer.process().pause();
-
-            assertThat(endsWithin(story, commit(story, second.other, 3), 3)).isTrue();
-            second.sequencer.process().resume();
-            first.end();
-            second.end();
-        });
-    }
-
-    @Test
-    void aSuccessorFinishesTheBatchOfALostSequencer() {
-        tell(story -> {
-            Stall stall = new Stall(story);
-            stall.sequencer.process().pause();
-
-            CompletableFuture<Long> later = commit(story, stall.other, 3);
-
-            assertThat(endsWithin(story, later, 3)).isTrue();
-            stall.sequencer.process().resume();
-            stall.end();
-            assertThat(story.outcomeOf(stall.commit)).isLessThan(story.outcomeOf(later));
-        });
-    }
-
-    @Test
-    void aHoleIsFilledOnceItsLockHasGone() {
-        tell(story -> {
-            Stall stall = new Stall(story);
-            stall.sequencer.process().pause();
-            story.outcomeOf(commit(story, stall.other, 3));
-
-            stall.puts.stream().skip(1).forEach(Hold::release);
-            story.client.process().sleep(Duration.ofSeconds(3));
-
-            assertThat(story.cluster.stores(stall.slot)).isTrue();
-            stall.sequencer.process().resume();
-            stall.end();
-        });
-    }
-
-    @Test
-    void aClaimedSlotIsNotPassed() {
-        tell(story -> {
-            Machine first = story.cluster.sequencer();
-            Hold draft = story.hold(call -> call.writes() && call.subject().contains("/drafts/"));
-            draft.release(Fate.REJECTED);
-            Stall stall = new Stall(story);
-            first.process().pause();
-            story.reach(stall.puts.get(1));
-            stall.other.process().pause();
-
-            first.process().resume();
-
-            assertThat(endsWithin(story, stall.commit, 3)).isFalse();
-            stall.other.process().resume();
-            stall.end();
-        });
-    }
-
-    @Test
-    void aTrimWaitsUntilThePutCanNoLongerLand() {
-        tell(story -> {
-            Stall stall = new Stall(story);
-            assertThat(endsWithin(story, stall.commit, 1)).isTrue();
-
+            Hold first = story.hold(putOf("sequel.*fence.a"));
             CompletableFuture<?> purge = story.meanwhile(client -> client.execute(new Clean(0L, true)));
+            lock(story, first);
 
-            assertThat(endsWithin(story, purge, 8)).isFalse();
-            stall.end();
-            story.outcomeOf(purge);
-            assertThat(holdsRecords(story, stall.slot)).isFalse();
+            assertThat(endsWithin(story, commit(story, story.cluster.sequencer(), 2), 1)).isTrue();
+            assertThat(endsWithin(story, purge, 5)).isTrue();
         });
     }
 
-    @Test
-    void aPutThatIsOnItsWayCannotLandAfterAPurge() {
-        for (String name : List.of("/slots/", "/drafts/", "/copies/0")) {
-            tell(story -> {
-                Hold put = story.hold(call -> call.writes() && call.subject().contains(name));
-                story.write(row(2, "a"));
-                String late = put.awaitCaught(story.client.process()).subject();
-                story.client.execute(new Clean(0L, true));
-                story.write(row(3, "a"));
-                story.client.execute(new Clean(0L, true));
-
-                assertThat(story.cluster.stores(late)).as("its name is taken").isTrue();
-                put.release();
-                story.client.process().sleep(Duration.ofSeconds(1));
-
-                assertThat(holdsRecords(story, late)).isFalse();
-            });
-        }
-    }
-
-    @Test
-    void norCanThatOfASequencerThatWasLost() {
+    @ParameterizedTest
+    @ValueSource(strings = {"ballot.*a", "opening.*fence.a", "opening.*slot-.*a"})
+    void aSuccessorThatIsLostInAPutHoldsNoCommitForThreeSeconds(String step) {
         tell(story -> {
             Machine first = story.cluster.sequencer();
-            Machine other =
-                    story.cluster.servers().get(1 - story.cluster.servers().indexOf(first));
-            Hold put = story.hold(call -> call.writes() && call.subject().contains("/drafts/"));
-            CompletableFuture<Long> cutShort = commit(story, first, 2);
-            String late = put.awaitCaught(story.client.process()).subject();
-            first.process().pause();
-            story.outcomeOf(commit(story, other, 3));
-            story.client.through(other).execute(new Clean(0L, true));
+            Hold put = story.hold(putOf(step));
+            first.crash();
+            Machine second = story.cluster.machine(put.awaitCaught(story.client.process()).from());
+            story.client.process().sleep(Duration.ofMillis(20));
+            second.process().pause();
+            lock(story, put);
+            Machine third = story.cluster.servers().stream()
+                    .filter(server -> !server.equals(first) && !server.equals(second))
+                    .findFirst()
+                    .orElseThrow();
 
-            assertThat(story.cluster.stores(late)).as("its name is taken").isTrue();
+            assertThat(endsWithin(story, commit(story, third, 2), 3)).isTrue();
+            second.process().resume();
+            put.release();
+            story.outcomeOf(commit(story, second, 3));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlotThatLandsAfterAPurgeHasNoKey(boolean sequencerIsLost) {
+        tell(story -> {
+            Machine first = story.cluster.sequencer();
+            Machine purging = sequencerIsLost ? PanelTest.followerIn(story) : first;
+            Hold put = story.hold(Story.PUT_OF_A_SLOT);
+            CompletableFuture<Long> commit = commit(story, first, 2);
+            String late = put.awaitCaught(story.client.process()).subject();
+            if (sequencerIsLost) {
+                first.process().pause();
+            }
+            story.outcomeOf(commit(story, purging, 3));
+            story.client.through(purging).execute(new Clean(0L, true));
+
             put.release();
             first.process().resume();
-            story.outcomeOf(cutShort);
+            story.outcomeOf(commit);
+            story.await("the late slot", () -> story.cluster.stores(late));
 
-            assertThat(holdsRecords(story, late)).isFalse();
+            String segment = late.replaceFirst("[^/]*/[^/]*$", "");
+            assertThat(story.client.store().list(segment, 9))
+                    .filteredOn(found -> !found.location().equals(late))
+                    .extracting(ObjectInfo::size)
+                    .containsOnly((long) Envelope.OVERHEAD_BYTES);
+            story.client.execute(new Clean(0L, true));
+            assertThat(story.cluster.stores(late)).as("after the next purge").isFalse();
         });
     }
 
-    private static boolean holdsRecords(Story story, String location) {
-        return story.client
-                .store()
-                .stat(location)
-                .filter(found -> !SlotCopies.isClaim(found.size()))
-                .isPresent();
+    private static Predicate<Call> putOf(String name) {
+        return call -> call.writes() && call.subject().matches(".*/terms/.*" + name);
     }
 
-    private static final class Stall {
-        final Machine sequencer;
-        final Machine other;
-        final CompletableFuture<Long> commit;
-        final String slot;
-        final List<Hold> puts = new ArrayList<>();
-        private final Story story;
-
-        Stall(Story story) {
-            this.story = story;
-            sequencer = story.cluster.sequencer();
-            other = story.cluster.servers().get(1 - story.cluster.servers().indexOf(sequencer));
-            puts.add(story.hold(PUT_OF_A_SLOT));
-            commit = commit(story, sequencer, 2);
-            slot = puts.getFirst().awaitCaught(story.client.process()).subject();
-            for (int i = 0; i < 30; i++) {
-                puts.add(story.hold(PUT_OF_A_SLOT.and(call -> call.subject().equals(slot))));
-            }
-        }
-
-        void end() {
-            puts.forEach(Hold::release);
-            story.outcomeOf(commit);
+    /** As on MinIO, no other request for a name is answered while a conditional put of it is on its way. */
+    private static void lock(Story story, Hold put) {
+        Call stalled = put.awaitCaught(story.client.process());
+        for (int i = 0; stalled.verb() == Call.Verb.PUT_IF_ABSENT && i < 100; i++) {
+            story.hold(call -> call.subject().equals(stalled.subject()));
         }
     }
 
     private static CompletableFuture<Long> commit(Story story, Machine server, int id) {
-        Write write =
-                story.request(story.upload(story.client.through(server).table().spec(), row(id, "a")));
-        return story.meanwhile(client -> client.through(server).commit(write));
+        return story.meanwhile(client -> {
+            client.through(server);
+            return client.commit(story.request(client.upload(
+                    client.table().spec(), PartKind.ROWS, List.<Object[]>of(row(id, "a")))));
+        });
     }
 
     private static boolean endsWithin(Story story, CompletableFuture<?> work, int seconds) {
-        return story.client.process().awaitDone(work, Duration.ofSeconds(seconds));
+        return story.client.process().awaitDone(work, Duration.ofSeconds(seconds)) && !work.isCompletedExceptionally();
     }
 
     private static void tell(Consumer<Story> script) {
         Cluster cluster = Story.ofQuickNodes(1, Story.schema(List.of(), "id int", "tag string"));
-        cluster.faults().letStoreLockNames();
-        Story.tell(cluster, 2, story -> {
+        Story.tell(cluster, 3, story -> {
             story.write(row(1, "a"));
-            story.cluster
-                    .servers()
-                    .forEach(server -> story.client.through(server).table());
+            story.cluster.servers().forEach(server -> story.client.through(server).table());
+            story.client.process().sleep(Duration.ofSeconds(2));
             script.accept(story);
         });
     }

@@ -47,8 +47,21 @@ final class Story {
     /** Tables of these two columns, with {@code id} as the key, serve most reports. */
     static final Schema TAGGED = schema(List.of("id"), "id int", "tag string");
 
+    static final Predicate<Call> PUT_OF_A_SLOT = call -> isAPut(call) && call.subject().matches(".*(/slots/.*|-slot-\\d+\\.a)");
+
+    /** In a log by terms, that is its twin. */
     static final Predicate<Call> COPY_OF_A_SLOT =
-            call -> call.verb() == Call.Verb.PUT_IF_ABSENT && call.subject().matches("witness/.*/copies/.*");
+            call -> isAPut(call) && call.subject().matches("witness/.*/copies/.*|.*-slot-\\d+\\.b");
+
+    enum Log {
+        NUMBERED,
+        BY_TERMS;
+
+        Cluster in(Cluster cluster) {
+            cluster.releaseLevelOn(_ -> this == BY_TERMS);
+            return cluster;
+        }
+    }
 
     private static final int SEEDS = 5;
     private static final Settings NO_BACKGROUND_UPKEEP =
@@ -65,8 +78,12 @@ final class Story {
 
     /** Seeds vary the latencies, the caches and which server is asked. */
     static void tell(Schema schema, Consumer<Story> script) {
+        tell(Log.BY_TERMS, schema, script);
+    }
+
+    static void tell(Log log, Schema schema, Consumer<Story> script) {
         for (int seed = 1; seed <= SEEDS; seed++) {
-            tell(seed, schema, Retention.DEFAULT, NO_BACKGROUND_UPKEEP, script);
+            tell(log.in(new Cluster(new World(seed, null), schema, Retention.DEFAULT, NO_BACKGROUND_UPKEEP)), 2, script);
         }
     }
 
@@ -108,6 +125,10 @@ final class Story {
                         .map(words -> new ColumnDefinition(words[0], words[1], false))
                         .toList(),
                 key);
+    }
+
+    private static boolean isAPut(Call call) {
+        return call.verb() == Call.Verb.PUT || call.verb() == Call.Verb.PUT_IF_ABSENT;
     }
 
     static Object[] row(Object... values) {

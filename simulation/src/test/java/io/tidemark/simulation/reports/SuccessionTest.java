@@ -1,5 +1,7 @@
 package io.tidemark.simulation.reports;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.simulation.cluster.Machine;
@@ -15,9 +17,10 @@ import org.junit.jupiter.api.Test;
 
 @Tag("slow")
 class SuccessionTest {
-    @Test
-    void aSequencerThatMissesPingsButStillWritesIsReplacedLater() {
-        Story.tell(Story.TAGGED, story -> {
+    @ParameterizedTest
+    @EnumSource
+    void aSequencerThatMissesPingsButStillWritesIsReplacedLater(Story.Log log) {
+        Story.tell(log, Story.TAGGED, story -> {
             begin(story);
             Machine busy = story.cluster.sequencer();
             Machine other =
@@ -26,9 +29,9 @@ class SuccessionTest {
             story.client.through(busy);
             story.cluster.faults().cut(other.name(), busy.name(), Duration.ofMinutes(1));
 
-            writeFor(story, Duration.ofSeconds(5));
+            writeFor(story, Duration.ofMillis(log == Story.Log.NUMBERED ? 5000 : 1500));
             assertThat(story.state().leader()).isEqualTo(before);
-            writeFor(story, Duration.ofSeconds(7));
+            writeFor(story, Duration.ofMillis(log == Story.Log.NUMBERED ? 7000 : 1500));
             assertThat(story.state().leader()).isNotEqualTo(before);
         });
     }
@@ -45,15 +48,15 @@ class SuccessionTest {
             Predicate<Call> ping =
                     call -> servers.contains(call.from()) && call.to().equals(busy.name());
             List<Hold> pings = Stream.generate(() -> story.cluster.faults().holdNext(ping))
-                    .limit(50)
+                    .limit(200)
                     .toList();
 
-            for (Hold held : pings.subList(0, 14)) {
+            for (int round = 0; round < 14; round++) {
                 for (int i = 0; i < 4; i++) {
                     story.write(Story.row(1, "a"));
                     story.client.process().sleep(Duration.ofMillis(200));
                 }
-                held.release();
+                pings.stream().filter(Hold::isCaught).forEach(Hold::release);
             }
 
             assertThat(story.state().leader()).isEqualTo(before);

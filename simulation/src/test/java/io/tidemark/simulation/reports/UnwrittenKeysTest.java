@@ -108,7 +108,7 @@ class UnwrittenKeysTest {
     private static void assertRefusedBehind(Story story, Write rival) {
         TableState searched = story.state();
         Write append = append(story, 1);
-        Hold put = story.hold(call -> call.writes() && call.subject().contains("/slots/"));
+        Hold put = story.hold(Story.PUT_OF_A_SLOT);
         CompletableFuture<Long> first = story.meanwhile(writer -> writer.commit(rival));
         story.reach(put);
         CompletableFuture<TidemarkException> failure = story.meanwhile(engine -> failureOf(engine, append, searched));

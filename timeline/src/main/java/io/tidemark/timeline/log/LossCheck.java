@@ -37,6 +37,7 @@ public final class LossCheck {
     private volatile boolean hasWitness;
     private volatile boolean missedWitness;
     private volatile @Nullable Long inStepNanos;
+    private volatile @Nullable Long endSeenNanos;
 
     LossCheck(TableLog log, Scheduler scheduler) {
         this.log = log;
@@ -115,10 +116,19 @@ public final class LossCheck {
         inStepNanos = scheduler.nanoTime();
     }
 
+    /** @param startNanos when that search began */
+    public void noteEndSeen(long startNanos) {
+        endSeenNanos = startNanos;
+    }
+
+    public boolean isAfterAGap() {
+        return !isWithin(endSeenNanos, GAP);
+    }
+
     /** @param promised what {@link #mustReach} gave before the reading began */
-    public void requireReached(Head end, long promised, String nextSlot) {
-        if (end.slot() < promised) {
-            if (recalled instanceof Note note && end.slot() < note.slot()) {
+    public void requireReached(long end, long promised, String nextSlot) {
+        if (end < promised) {
+            if (recalled instanceof Note note && end < note.slot()) {
                 lostInstant = OptionalLong.of(note.instant());
             }
             throw new DamagedObjectException(
@@ -128,6 +138,11 @@ public final class LossCheck {
                             + log.witnesses().stream().map(Witness::folder).collect(Collectors.joining(" and "))
                             + ", and run `tidemark restored` on the store");
         }
+    }
+
+    /** Also requires a witness, where the head says that there was one. */
+    public void requireReached(Head end, long promised, String nextSlot) {
+        requireReached(end.slot(), promised, nextSlot);
         if (missedWitness && Witness.precedes(end)) {
             if (log.witnesses().stream().allMatch(witness -> witness.newest().isEmpty())) {
                 throw new DamagedObjectException(

@@ -3,6 +3,7 @@ package io.tidemark.timeline.log;
 import io.tidemark.core.Scheduler;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Fenced;
+import io.tidemark.timeline.log.terms.Chain;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -20,12 +21,16 @@ final class RecentRecords {
         long unread = end.state().instant() - after;
         long slot = end.slot();
         String token = end.token();
+        if (unread <= 0) {
+            return false;
+        }
+        Chain chain = log.terms().chainFrom(slot - unread + 1);
         while (unread > 0 && slot > 0) {
             List<Long> slots = LongStream.iterate(slot, earlier -> earlier > 0, earlier -> earlier - 1)
                     .limit(Math.min(unread, PARALLEL_READS))
                     .boxed()
                     .toList();
-            for (Optional<byte[]> bytes : scheduler.map(slots, PARALLEL_READS, log.numbered()::read)) {
+            for (Optional<byte[]> bytes : scheduler.map(slots, PARALLEL_READS, one -> log.read(chain, one))) {
                 Batch batch = bytes.isEmpty() ? null : TableLog.decode(bytes.get(), log.describe(slot));
                 // A deposed sequencer may have filled a trimmed slot.
                 if (batch == null || !batch.token().equals(token)) {

@@ -20,10 +20,13 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +68,19 @@ public final class Sequencer implements AutoCloseable {
         }
     }
 
+    /** Asks for a {@link #cut}, and gets its head. */
+    private record Cut(CompletableFuture<Head> head) implements Change {
+        @Override
+        public Verdict decide(TableState state) {
+            throw new IllegalStateException("A cut is never decided");
+        }
+
+        @Override
+        public void apply(Draft draft) {
+            throw new IllegalStateException("A cut is never recorded");
+        }
+    }
+
     private final Timeline timeline;
     private final Scheduler scheduler;
     private final long inheritedInstant;
@@ -76,7 +92,7 @@ public final class Sequencer implements AutoCloseable {
     private CompletableFuture<Void> wakeUp = new CompletableFuture<>();
     private long dueNanos;
     private boolean hasThread = true;
-    private OptionalLong lastPutNanos = OptionalLong.empty();
+    private volatile CompletableFuture<?> slotInFlight = CompletableFuture.completedFuture(true);
     private volatile Head head;
     private volatile long longestWriteMillis;
     private volatile OptionalLong writingSinceNanos = OptionalLong.empty();
@@ -94,11 +110,23 @@ public final class Sequencer implements AutoCloseable {
 
     /** Makes the table, with this server as its sequencer. Throws {@code unavailable} if another creation has its id. */
     public static Sequencer create(Timeline timeline, Scheduler scheduler, TableCreated created, String url) {
-        Head first = timeline.log().create(created, scheduler.nowMillis());
-        return takeOver(timeline, scheduler, timeline.publish(first), url);
+        Head first = timeline.publish(timeline.log()
+                .create(
+                        created,
+                        List.of(new Fenced(url)),
+                        scheduler.uniqueName(),
+                        scheduler.nowMillis(),
+                        puts -> scheduler.map(puts, puts.size(), put -> {
+                            put.run();
+                            return true;
+                        })));
+        CompletableFuture<Void> ended = new CompletableFuture<>();
+        Sequencer sequencer = new Sequencer(timeline, scheduler, first, timeline.writer(first, ended), ended);
+        sequencer.start();
+        return sequencer;
     }
 
-    /** Writes a fence in the slot after {@code end}. Throws {@code unavailable} if another writer gets there first. */
+    /** Deposes the sequencer that {@code end} names, and records that. Throws {@code unavailable} if another server is quicker. */
     public static Sequencer takeOver(Timeline timeline, Scheduler scheduler, Head end, String url) {
         return takeOver(timeline, scheduler, end, url, 0);
     }
@@ -106,7 +134,7 @@ public final class Sequencer implements AutoCloseable {
     /** @param firstInstant the era's. A table that is below it skips there, which every node must be able to read. */
     public static Sequencer takeOver(Timeline timeline, Scheduler scheduler, Head seen, String url, long firstInstant) {
         CompletableFuture<Void> ended = new CompletableFuture<>();
-        SlotWriter slots = timeline.writer(ended);
+        SlotWriter slots = timeline.writer(seen, ended);
         Head end = slots.succeed(seen, seen.state().instant() < firstInstant).orElseThrow(Sequencer::deposed);
         Sequencer sequencer = new Sequencer(timeline, scheduler, end, slots, ended);
         boolean skips = end.state().instant() < firstInstant;
@@ -116,9 +144,14 @@ public final class Sequencer implements AutoCloseable {
         }
         CompletableFuture<Outcome> fence = sequencer.submit(
                 skips ? new Fenced(url, end.state().instant(), firstInstant) : new Fenced(url), Duration.ZERO);
-        scheduler.start(sequencer::run);
+        sequencer.start();
         scheduler.await(fence);
         return sequencer;
+    }
+
+    private void start() {
+        timeline.sequencedBy(this);
+        scheduler.after(Duration.ZERO, this::run);
     }
 
     /** The durable state. */
@@ -173,7 +206,7 @@ public final class Sequencer implements AutoCloseable {
         RuntimeException unreadable = null;
         try {
             for (Change change : together) {
-                encoded = change instanceof Barrier ? null : EncodedChange.prove(change);
+                encoded = change instanceof Barrier || change instanceof Cut ? null : EncodedChange.prove(change);
             }
         } catch (RuntimeException e) {
             unreadable = e;
@@ -227,6 +260,21 @@ public final class Sequencer implements AutoCloseable {
         return submit(new Barrier(), Duration.ZERO);
     }
 
+    /** Returns the latest head. A checkpoint of it lets a trim take every slot up to it. */
+    public Head cut() {
+        Cut cut = new Cut(new CompletableFuture<>());
+        scheduler.await(submit(cut, Duration.ZERO));
+        return scheduler.await(cut.head);
+    }
+
+    /** Empty if this sequencer has ended. */
+    CompletableFuture<Optional<Vouch>> vouch() {
+        return slotInFlight.thenApply(_ -> {
+            long slot = head.slot();
+            return slots.term().filter(_ -> !ended.isDone()).map(term -> new Vouch(term, slot, List.of()));
+        });
+    }
+
     @Override
     public void close() {
         ended.complete(null);
@@ -246,11 +294,11 @@ public final class Sequencer implements AutoCloseable {
         List<Request> batch = List.of();
         boolean idle = false;
         try {
-            while (!ended.isDone() && !idle) {
+            while (!ended.isDone() && !idle && timed(() -> slots.open(head))) {
                 batch = nextBatch();
                 if (batch.isEmpty()) {
                     idle = leaveIfIdle();
-                } else if (!commit(batch)) {
+                } else if (!commitAndCut(batch)) {
                     break;
                 }
             }
@@ -293,6 +341,30 @@ public final class Sequencer implements AutoCloseable {
         return List.of();
     }
 
+    private boolean commitAndCut(List<Request> batch) {
+        Map<Boolean, List<Request>> byBeingACut =
+                batch.stream().collect(Collectors.partitioningBy(request -> request.change() instanceof Cut));
+        List<Request> others = Objects.requireNonNull(byBeingACut.get(false));
+        if (!others.isEmpty() && !commit(others)) {
+            return false;
+        }
+        for (Request request : Objects.requireNonNull(byBeingACut.get(true))) {
+            if (!timed(() -> slots.open(head) && slots.cut(head))) {
+                return false;
+            }
+            ((Cut) request.change()).head.complete(head);
+            request.reply().complete(new Outcome(head.state().instant(), false, head.state(), Duration.ZERO));
+        }
+        return true;
+    }
+
+    private boolean timed(BooleanSupplier writing) {
+        writingSinceNanos = OptionalLong.of(scheduler.nanoTime());
+        boolean done = writing.getAsBoolean();
+        writingSinceNanos = OptionalLong.empty();
+        return done;
+    }
+
     /** Returns false if another server has written to the log, or may have. */
     private boolean commit(List<Request> requests) {
         long startNanos = scheduler.nanoTime();
@@ -329,7 +401,12 @@ public final class Sequencer implements AutoCloseable {
         boolean durable = changes.isEmpty()
                 ? isTheEnd()
                 : append(
-                        new Batch(scheduler.uniqueName(), head.token(), timeMillis, changes, callers),
+                        new Batch(
+                                Head.tokenFor(state, scheduler.uniqueName()),
+                                head.token(),
+                                timeMillis,
+                                changes,
+                                callers),
                         requests.getFirst().encoded(),
                         state);
         writingSinceNanos = OptionalLong.empty();
@@ -349,15 +426,24 @@ public final class Sequencer implements AutoCloseable {
     private boolean append(Batch batch, @Nullable EncodedChange encoded, TableState after) {
         byte[] bytes = encoded == null ? TableLog.encode(batch) : TableLog.encode(batch, encoded);
         Head next = new Head(head.slot() + 1, batch.token(), after);
-        if (!slots.write(head, next, bytes)) {
-            return false;
+        CompletableFuture<Boolean> landed = new CompletableFuture<>();
+        slotInFlight = landed;
+        try {
+            if (slots.write(head, next, bytes)) {
+                longestWriteMillis = Math.max(longestWriteMillis, stalledFor().toMillis());
+                // Commands answer from the head, and their callers then read on other servers.
+                timeline.tellOthers(next, bytes);
+                head = next;
+                timeline.publish(head);
+            }
+            return head.slot() == next.slot();
+        } finally {
+            if (head.slot() < next.slot()) {
+                // The slot may be stored all the same, so this term can vouch for nothing more.
+                ended.complete(null);
+            }
+            landed.complete(true);
         }
-        longestWriteMillis = Math.max(longestWriteMillis, stalledFor().toMillis());
-        // Commands answer from the head, and their callers then read on other servers.
-        timeline.tellOthers(next, bytes);
-        head = next;
-        timeline.publish(head);
-        return true;
     }
 
     private static TidemarkException deposed() {

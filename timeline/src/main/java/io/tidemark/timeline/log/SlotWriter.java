@@ -15,6 +15,21 @@ public interface SlotWriter {
     /** Returns false if another server has written to the log, or may have. */
     boolean write(Head before, Head next, byte[] bytes);
 
+    /** Prepares the slot after this head, if it is a table's first or follows a seal. Returns false as {@link #write} does. */
+    default boolean open(Head head) {
+        return true;
+    }
+
+    /** Lets a trim take all slots up to this one, the last. Returns false as {@link #write} does. */
+    default boolean cut(Head head) {
+        return true;
+    }
+
+    /** Names the term for a {@link Vouch}. */
+    default Optional<String> term() {
+        return Optional.empty();
+    }
+
     /** Does beforehand what a put after a gap would have to do in turn. Never waits. */
     default void lookAhead(Head head) {}
 }

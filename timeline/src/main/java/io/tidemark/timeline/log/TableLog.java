@@ -4,15 +4,20 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.log.numbered.NumberedLog;
+import io.tidemark.timeline.log.terms.Chain;
+import io.tidemark.timeline.log.terms.TermLog;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -22,6 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The objects of one table's log: its slots, its {@linkplain CheckpointStore checkpoints} and its {@linkplain Witness witnesses}. */
@@ -41,6 +47,7 @@ public final class TableLog {
     private final String tableId;
     private final SlotNotes notes;
     private final CheckpointStore checkpoints;
+    private final TermLog terms;
     private final NumberedLog numbered;
 
     public TableLog(ObjectStore store, String tableId) {
@@ -58,6 +65,7 @@ public final class TableLog {
         this.store = store;
         this.readableLevel = readableLevel;
         this.checkpoints = new CheckpointStore(store, folderOf(tableId), this::checkReadable);
+        this.terms = new TermLog(store, tableId);
         this.numbered = new NumberedLog(store, tableId, this);
         this.witness = Witness.of(store, tableId);
         this.nearWitness =
@@ -73,31 +81,66 @@ public final class TableLog {
         return create(new TableCreated(header), timeMillis);
     }
 
+    /** Throws {@code unavailable} if another creation has the id. */
     public Head create(TableCreated created, long timeMillis) {
-        TableHeader header = created.header();
+        return create(created, List.of(), created.header().id(), timeMillis, puts -> puts.forEach(Runnable::run));
+    }
+
+    /**
+     * The first slot has a name that all levels share, and so decides between creations. It is never trimmed.
+     *
+     * @param further records that hold no values
+     */
+    Head create(
+            TableCreated created,
+            List<Change> further,
+            String unique,
+            long timeMillis,
+            Consumer<List<Runnable>> runAll) {
         String caller = Author.current();
-        Map<Integer, String> callers = caller == null ? Map.of() : Map.of(0, caller);
-        FeatureLevel.checkAllows(header.level(), created);
+        FeatureLevel.checkAllows(created.header().level(), created);
         EncodedChange.prove(created);
-        Head first = new Head(1, header.id(), StateMachine.apply(TableState.UNBORN, created, timeMillis, caller));
-        if (Witness.precedes(first)) {
-            nearWitness.note(0);
+        TableState state = StateMachine.apply(TableState.UNBORN, created, timeMillis, caller);
+        for (Change change : further) {
+            state = StateMachine.apply(state, change, timeMillis, null);
         }
-        byte[] batch = encode(new Batch(header.id(), Head.START.token(), timeMillis, List.of(created), callers));
-        if (!numbered.tryWrite(1, batch)
-                && !numbered.read(1)
-                        .filter(stored -> Arrays.equals(stored, batch))
-                        .isPresent()) {
+        Head first = new Head(1, Head.tokenFor(state, unique), state);
+        List<Runnable> before = new ArrayList<>(first.byTerms() ? terms.putsOfOrigin() : List.of());
+        if (Witness.precedes(first)) {
+            before.add(() -> nearWitness.note(0));
+        }
+        runAll.accept(before);
+        byte[] batch = encode(new Batch(
+                first.token(),
+                Head.START.token(),
+                timeMillis,
+                Stream.concat(Stream.of(created), further.stream()).toList(),
+                caller == null ? Map.of() : Map.of(0, caller)));
+        if (!store.putIfAbsent(firstSlot(), batch) && !Arrays.equals(store.get(firstSlot()), batch)) {
             throw ErrorCode.UNAVAILABLE.error(
-                    "Cannot tell whether table '" + header.name() + "' was created: its id is in use");
+                    "Cannot tell whether table '" + state.name() + "' was created: its id is in use");
         }
         return first;
     }
 
-    /** Whether any table has or had this id. Its witness comes before its first slot, and is listed after all else. */
+    /** The head after the first slot, or {@link Head#START} if that is gone. */
+    public Head first() {
+        try {
+            return replay(Head.START, store.get(firstSlot()), firstSlot());
+        } catch (MissingObjectException gone) {
+            return Head.START;
+        }
+    }
+
+    private String firstSlot() {
+        return folderOf(tableId) + "slots/" + LogNames.digits(1);
+    }
+
+    /** Whether any table has or had this id. Its origin and witness come before its first slot, and are listed after all else. */
     public boolean started() {
         return store.list(folderOf(tableId), 1).stream()
-                .anyMatch(first -> !first.location().startsWith(nearWitness.folder()));
+                .map(ObjectInfo::location)
+                .anyMatch(first -> !terms.contains(first) && !first.startsWith(nearWitness.folder()));
     }
 
     public Checkpoint writeCheckpoint(Head head) {
@@ -137,7 +180,7 @@ public final class TableLog {
         return checkpoints.latestSlot();
     }
 
-    /** Deletes what a checkpoint has made needless. */
+    /** Deletes what a checkpoint has made needless, up to the last {@linkplain Sequencer#cut cut} that it has passed. */
     public void trimThrough(long checkpointSlot) {
         trim(checkpointSlot, true, true);
     }
@@ -156,23 +199,16 @@ public final class TableLog {
     }
 
     private void trim(long checkpointSlot, boolean sweepsSlots, boolean sweepsPages) {
-        numbered.trimThrough(checkpointSlot, sweepsSlots);
+        boolean sealed = terms.trimThrough(checkpointSlot, sweepsSlots);
+        numbered.trimThrough(checkpointSlot, sweepsSlots, sealed);
         checkpoints.forgetBefore(checkpointSlot, sweepsPages);
-    }
-
-    /**
-     * For a table that rests or is dropped. Any other keeps the witnesses of trimmed slots until its sequencer tidies them,
-     * since they show a trim whose boundary was lost at once.
-     */
-    public void keepOnlyACheckpoint(Head head) {
-        writeCheckpoint(head);
-        trimThrough(head.slot());
-        witnesses().forEach(each -> each.forgetThrough(head.slot()));
     }
 
     /** Whether a location is that of a slot or a checkpoint that a trim through this slot deletes. */
     public boolean isTrimmedBy(long through, String location) {
-        return numbered.isTrimmedBy(through, location) || checkpoints.isBefore(through, location);
+        return terms.slotAt(location).filter(slot -> slot <= through).isPresent()
+                || numbered.isTrimmedBy(through, location)
+                || checkpoints.isBefore(through, location);
     }
 
     /** Whether a location is that of a page which neither this state nor a later one has. */
@@ -182,7 +218,11 @@ public final class TableLog {
 
     /** When the oldest slot that no trim has passed was stamped. */
     public Optional<Long> oldestSlotMillis() {
-        return numbered.oldestSlotMillis();
+        return numbered.oldestSlotMillis().or(() -> {
+            Chain chain = terms.chainFrom(0);
+            return chain.find(chain.start())
+                    .map(batch -> decode(batch, describe(chain.start())).timeMillis());
+        });
     }
 
     /**
@@ -190,9 +230,14 @@ public final class TableLog {
      * any state that the log holds. False too if there are more slots than the caller would read.
      */
     public boolean holdsOnly(Predicate<Change> test, int mostSlots) {
-        if (!(numbered.keptSlots().orElse(null) instanceof List<Long> kept)) {
+        if (!(numbered.keptSlots().orElse(null) instanceof List<Long> earlier)) {
             return false;
         }
+        Chain chain = terms.chainFrom(0);
+        List<Long> kept = Stream.concat(
+                        earlier.stream(),
+                        LongStream.rangeClosed(chain.start(), chain.end()).boxed())
+                .toList();
         LongSummaryStatistics checkpointed = checkpoints.range();
         long firstSlot = kept.isEmpty() ? checkpointed.getMax() + 1 : kept.getFirst();
         // A put that lands after its trim leaves a slot whose successors, which may have erased its values, are gone.
@@ -203,10 +248,19 @@ public final class TableLog {
                 && unbroken
                 && checkpointed.getMin() >= firstSlot - 1
                 && kept.stream()
-                        .allMatch(slot -> numbered.read(slot)
-                                .map(bytes -> decode(bytes, numbered.slot(slot)).changes().stream()
+                        .allMatch(slot -> read(chain, slot)
+                                .map(bytes -> decode(bytes, describe(slot)).changes().stream()
                                         .allMatch(test))
                                 .orElse(false));
+    }
+
+    /** Empty if the slot has been trimmed. */
+    Optional<byte[]> read(Chain chain, long slot) {
+        return chain.start() <= slot && slot <= chain.end() ? chain.find(slot) : numbered.read(slot);
+    }
+
+    public TermLog terms() {
+        return terms;
     }
 
     public CheckpointStore checkpoints() {
@@ -262,7 +316,7 @@ public final class TableLog {
     }
 
     /** Names a slot that did not come from the store. */
-    String describe(long slot) {
+    public String describe(long slot) {
         return "slot " + slot + " of " + folderOf(tableId);
     }
 

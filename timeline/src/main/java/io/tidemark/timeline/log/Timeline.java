@@ -4,9 +4,11 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.Signal;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.log.numbered.NumberedReader;
+import io.tidemark.timeline.log.terms.TermReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -48,6 +50,11 @@ public final class Timeline {
         /** This server has announced a slot that changes the sequencer. Waits until that may be acknowledged. */
         default void fenced(long slot) {}
 
+        /** Starts to ask another server, which that head names as the sequencer. It never fails. */
+        default CompletableFuture<Optional<Vouch>> askSequencer(Head from) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+
         /** This server's sequencer is about to acknowledge the batch. Never waits. */
         default void published(Head head, byte[] batch) {}
     }
@@ -58,7 +65,9 @@ public final class Timeline {
     private final Scheduler scheduler;
     private final LossCheck losses;
     private final View view = new View();
+    private final TermReader terms;
     private final NumberedReader numbered;
+    private volatile @Nullable Sequencer own;
     private final Signal advances = new Signal();
     private volatile Head head = Head.START;
     private @Nullable CompletableFuture<Head> nextConfirmation;
@@ -87,6 +96,7 @@ public final class Timeline {
         this.lookout = lookout;
         this.scheduler = scheduler;
         this.losses = new LossCheck(log, scheduler);
+        this.terms = new TermReader(log, view, losses, scheduler);
         this.numbered = log.numbered().reader(view, losses, scheduler);
     }
 
@@ -170,8 +180,11 @@ public final class Timeline {
     public Head freshAndWhole() {
         CompletableFuture<?> asked = losses.askWitness();
         numbered.beforeFencing(head);
+        Head beside = head.byTerms() ? fresh() : Head.START;
         boolean witnessed = losses.awaitBeforeFencing(asked);
-        numbered.requireNoHoleAfter(fresh());
+        if (!beside.byTerms() || beside.slot() < losses.mustReach()) {
+            numbered.requireNoHoleAfter(fresh());
+        }
         if (!witnessed && !losses.inStep()) {
             return freshAndWhole();
         }
@@ -189,8 +202,36 @@ public final class Timeline {
         return loaded() ? OptionalLong.empty() : losses.lostInstant();
     }
 
-    SlotWriter writer(CompletableFuture<?> ended) {
-        return log.numbered().writer(losses, scheduler, ended);
+    /** For the slots after this head. */
+    SlotWriter writer(Head head, CompletableFuture<?> ended) {
+        SlotWriter writer = terms.writer(ended);
+        return head.byTerms() ? writer : log.numbered().writer(writer, losses, scheduler, ended);
+    }
+
+    void sequencedBy(Sequencer sequencer) {
+        own = sequencer;
+    }
+
+    /** The word of this server's sequencer, with no batches. Empty if it has none. */
+    public CompletableFuture<Optional<Vouch>> vouch() {
+        return own instanceof Sequencer sequencer
+                ? sequencer.vouch()
+                : CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /**
+     * For a table that rests or is dropped. Any other keeps the witnesses of trimmed slots until its sequencer tidies them,
+     * since they show a numbered log's trim whose boundary was lost at once.
+     */
+    public void keepOnlyACheckpoint(Head last) {
+        log.writeCheckpoint(last);
+        if (last.byTerms()
+                && (last.state().header().dropped()
+                        || last.state().leader().url().isEmpty())) {
+            terms.sealAfter(last);
+        }
+        log.trimThrough(last.slot());
+        log.witnesses().forEach(each -> each.forgetThrough(last.slot()));
     }
 
     /** Frees the memory of a table that is known to be dropped, and returns what remains. */
@@ -247,13 +288,21 @@ public final class Timeline {
         }
         failedNanos = null;
         try {
-            Head end = numbered.findEnd(head, overtaking);
+            Head end = findEnd(head, overtaking);
             tryingSinceNanos = null;
             confirmation.complete(end);
         } catch (RuntimeException | Error e) {
             failedNanos = scheduler.nanoTime();
             confirmation.completeExceptionally(e);
         }
+    }
+
+    private Head findEnd(Head from, boolean overtaking) {
+        if (from.slot() == 0) {
+            return terms.load(() -> numbered.findEnd(from, false));
+        }
+        Head reached = from.byTerms() ? from : numbered.findEnd(from, overtaking);
+        return reached.byTerms() ? terms.findEnd(reached, overtaking) : reached;
     }
 
     /** Whether every attempt to read the log has failed or waited for seconds on end. */
@@ -278,6 +327,18 @@ public final class Timeline {
     }
 
     private final class View implements LogView {
+        @Override
+        public Head head() {
+            return head;
+        }
+
+        @Override
+        public CompletableFuture<Optional<Vouch>> askSequencer(Head from, boolean evenIfRemote) {
+            boolean here =
+                    own instanceof Sequencer sequencer && !sequencer.ended().isDone();
+            return here || !evenIfRemote ? vouch() : herald.askSequencer(from);
+        }
+
         @Override
         public void sight(long after, List<byte[]> batches) {
             for (int i = 0; i < Math.min(batches.size(), MOST_SIGHTINGS); i++) {

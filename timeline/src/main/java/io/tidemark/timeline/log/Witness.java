@@ -1,5 +1,6 @@
 package io.tidemark.timeline.log;
 
+import io.tidemark.timeline.log.terms.TermLog;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectInfo;
@@ -49,16 +50,20 @@ public final class Witness {
                 && !head.state().header().dropped();
     }
 
-    /** On the operator's word, takes each log that has no witness for whole. A witness that is lost afterwards shows again. */
+    /**
+     * On the operator's word, takes each log that has no witness or no origin for whole. A witness that is lost afterwards shows
+     * again.
+     */
     public static void beginWhereMissing(ObjectStore main, ObjectStore logs, Scheduler scheduler) {
-        List<Witness> witnesses = logs.list(TableLog.FOLDER, Integer.MAX_VALUE).stream()
+        List<String> tables = logs.list(TableLog.FOLDER, Integer.MAX_VALUE).stream()
                 .map(found -> found.location().split("/", 3))
                 .filter(words -> words.length == 3)
                 .map(words -> words[1])
                 .distinct()
-                .map(tableId -> of(main, tableId))
                 .toList();
-        scheduler.map(witnesses, PARALLEL_LOGS, witness -> {
+        scheduler.map(tables, PARALLEL_LOGS, tableId -> {
+            new TermLog(logs, tableId).mendOrigin();
+            Witness witness = of(main, tableId);
             if (witness.newest().isEmpty()) {
                 witness.note(0);
             }

@@ -78,8 +78,11 @@ class CheckpointPagesTest {
         assertThat(pages()).as("five of files and one of a run, with twins").hasSize(12);
         assertThat(later.files().keepsExpiredPaths()).isFalse();
 
-        successor.keepOnlyACheckpoint(new Head(
-                3, "3", LargeTables.apply(later, new TableDropped(false)).emptied()));
+        new Timeline(successor, scheduler)
+                .keepOnlyACheckpoint(new Head(
+                        3,
+                        "3",
+                        LargeTables.apply(later, new TableDropped(false)).emptied()));
         assertThat(pages()).isEmpty();
     }
 

@@ -530,7 +530,7 @@ class LostObjectsTest {
     void aRestingTableKeepsOnlyTheNewestWitness() {
         record(lead(store), "a");
         Timeline resting = follower(store);
-        resting.log().keepOnlyACheckpoint(resting.fresh());
+        resting.keepOnlyACheckpoint(resting.fresh());
         assertThat(store.list(WITNESS, 9)).hasSize(1);
 
         lose("log/t1/");

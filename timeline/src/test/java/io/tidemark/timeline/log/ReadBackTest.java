@@ -56,7 +56,7 @@ class ReadBackTest {
         }
         Head replayed = reopened().fresh();
         assertThat(replayed.state().header().properties().equals(properties)).isTrue();
-        reopened().log().keepOnlyACheckpoint(replayed);
+        reopened().keepOnlyACheckpoint(replayed);
         assertThat(reopened().fresh().state().header().properties().equals(properties))
                 .isTrue();
 

@@ -7,6 +7,7 @@ import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.log.Vouch;
 import io.tidemark.timeline.state.Leader;
 import java.time.Duration;
 import java.util.Collections;
@@ -22,11 +23,15 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the end of one table's log for reads, in the store. A server that trusts clocks first asks the panel and the sequencer. */
+/**
+ * Finds the end of one table's log for reads, in the store and with the help of its sequencer. A server that trusts clocks first asks
+ * the panel and the sequencer alone.
+ */
 public final class LogEnd {
     private static final Duration BETWEEN_ASKINGS = Duration.ofMillis(3);
     private static final Duration GATHERING_PER_READ = Duration.ofNanos(200_000);
     private static final int MOST_GATHERED = 5;
+    private static final Duration LONGEST_VOUCHING = Duration.ofSeconds(1);
 
     private final PanelService service;
     private final Scheduler scheduler;
@@ -53,7 +58,7 @@ public final class LogEnd {
         this.service = service;
         this.scheduler = service.scheduler;
         this.tableId = tableId;
-        this.timeline = new Timeline(log, scheduler, lookout, new ToPanel());
+        this.timeline = new Timeline(log, scheduler, lookout, new ToOthers());
         this.rollCalls = new SharedRuns<>(scheduler, this::gather, this::callRoll);
         this.renewals = new SharedRuns<>(scheduler, this::latest);
     }
@@ -92,6 +97,14 @@ public final class LogEnd {
             latest();
         }
         timeline.reach(instant);
+    }
+
+    /** For another server's read. Empty unless this one is the sequencer. */
+    public Optional<Message.Vouched> answer(Message.AskEnd question) {
+        CompletableFuture<Optional<Vouch>> word = timeline.vouch();
+        return (scheduler.awaitDone(word, LONGEST_VOUCHING) ? scheduler.await(word) : Optional.<Vouch>empty())
+                .map(own -> new Message.Vouched(new Vouch(
+                        own.term(), own.slot(), service.panelist.ownSlots().after(tableId, question.slot()))));
     }
 
     private Head confirm(Supplier<Head> reading) {
@@ -208,7 +221,7 @@ public final class LogEnd {
         return Collections.max(List.of(Duration.ZERO, PanelCalls.PATIENCE.minus(scheduler.since(startNanos))));
     }
 
-    private final class ToPanel implements Timeline.Herald {
+    private final class ToOthers implements Timeline.Herald {
         @Override
         public Runnable announce(long slot) {
             Runnable tell = () -> service.announcer.announce(tableId, slot);
@@ -226,10 +239,17 @@ public final class LogEnd {
         }
 
         @Override
+        public CompletableFuture<Optional<Vouch>> askSequencer(Head from) {
+            String url = from.state().leader().url();
+            return url.isEmpty() || sequencerIsSilent.getAsBoolean()
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : scheduler.fork(() ->
+                            service.calls.askEnd(url, new Message.AskEnd(tableId, from.slot()), LONGEST_VOUCHING));
+        }
+
+        @Override
         public void published(Head head, byte[] batch) {
-            if (service.asksPanel) {
-                service.panelist.ownSlots().add(tableId, head, batch);
-            }
+            service.panelist.ownSlots().add(tableId, head, batch);
         }
     }
 }

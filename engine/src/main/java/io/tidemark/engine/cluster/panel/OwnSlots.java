@@ -32,13 +32,17 @@ final class OwnSlots {
 
     synchronized Message.End endOf(Message.Asked asked, long announced) {
         Published end = Objects.requireNonNullElse(ends.get(asked.tableId()), new Published(0, 0));
+        return new Message.End(announced, end.epoch, end.slot, after(asked.tableId(), asked.slot()));
+    }
+
+    synchronized List<byte[]> after(String tableId, long slot) {
         List<byte[]> missed = new ArrayList<>();
         int bytes = 0;
         while (bytes < MOST_BYTES_SENT
-                && batches.get(new Place(asked.tableId(), asked.slot() + missed.size() + 1)) instanceof byte[] batch) {
+                && batches.get(new Place(tableId, slot + missed.size() + 1)) instanceof byte[] batch) {
             missed.add(batch);
             bytes += batch.length;
         }
-        return new Message.End(announced, end.epoch, end.slot, missed);
+        return missed;
     }
 }

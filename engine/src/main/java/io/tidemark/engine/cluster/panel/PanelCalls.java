@@ -5,6 +5,7 @@ import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.timeline.log.Vouch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,18 @@ final class PanelCalls {
                     url.equals(ownUrl)
                             ? own.answer(message)
                             : message.send(node.transport(), url, TIMEOUT, Message.Roll.class));
+        } catch (TidemarkException away) {
+            return Optional.empty();
+        }
+    }
+
+    /** Empty if there is no reply. */
+    Optional<Vouch> askEnd(String url, Message.AskEnd question, Duration timeout) {
+        try {
+            return url.equals(ownUrl)
+                    ? Optional.empty()
+                    : Optional.of(question.send(node.transport(), url, timeout, Message.Vouched.class)
+                            .vouch());
         } catch (TidemarkException away) {
             return Optional.empty();
         }

@@ -10,6 +10,7 @@ import io.tidemark.engine.task.Lane;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.tail.ComingPart;
 import io.tidemark.timeline.log.Smile;
+import io.tidemark.timeline.log.Vouch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Message.Forward.class),
     @JsonSubTypes.Type(Message.Ping.class),
     @JsonSubTypes.Type(Message.PingAll.class),
+    @JsonSubTypes.Type(Message.AskEnd.class),
     @JsonSubTypes.Type(Message.Wake.class),
     @JsonSubTypes.Type(Message.TryStores.class),
     @JsonSubTypes.Type(Message.AskHashes.class),
@@ -45,6 +47,17 @@ public sealed interface Message {
 
     /** @param byTable of those that the receiver sequences */
     record Instants(Map<String, Long> byTable) {}
+
+    /**
+     * Asks a sequencer where its term ends. The reply is {@link Vouched}.
+     *
+     * @param slot the last that the caller has
+     */
+    @Since(6)
+    record AskEnd(String tableId, long slot) implements Message {}
+
+    @Since(6)
+    record Vouched(Vouch vouch) {}
 
     /** Asks the home of a sleeping table to become its sequencer. */
     record Wake(String tableId) implements Message {}

@@ -112,7 +112,7 @@ record Hibernation(Host host, Timeline timeline) {
         long visit = Math.min(now + pause.toMillis(), nextErasure(state, now));
         // The log holds index values, and no sequencer will be there to trim it.
         Head head = timeline.known();
-        timeline.log().keepOnlyACheckpoint(head);
+        timeline.keepOnlyACheckpoint(head);
         WakeSchedule.Entry entry = new WakeSchedule.Entry(visit, state.instant(), state.id(), mark);
         if (state.following() instanceof Following following) {
             host.wakeSchedule().add(entry, following.source());

@@ -483,6 +483,8 @@ public final class Server implements AutoCloseable {
             case Message.TryStores question -> stepDown.canUse(question.stores());
             case Message.Ping ping ->
                 tables.alreadyHosted(ping.tableId()).takeovers().vouch().orElseThrow(TakeoverPolicy::notLeading);
+            case Message.AskEnd ask ->
+                tables.alreadyHosted(ask.tableId()).end().answer(ask).orElseThrow(TakeoverPolicy::notLeading);
             case Message.PingAll ping -> new Message.Instants(tables.vouchFor(ping.tableIds()));
             case Message.Wake wake -> {
                 tables.open(wake.tableId()).wakeRequest().callHere();

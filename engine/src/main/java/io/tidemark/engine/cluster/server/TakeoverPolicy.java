@@ -38,11 +38,12 @@ final class TakeoverPolicy {
     private static final Logger LOG = LoggerFactory.getLogger(TakeoverPolicy.class);
 
     private static final Duration SILENCE = Duration.ofMillis(1250);
-    /**
-     * A sequencer that misses pings but still writes is most likely busy, and a takeover would only add to the load. No
-     * silence is borne for longer, which leaves time to ask it to pause and for the fence within the promised 8 s.
-     */
-    private static final Duration SILENCE_WHILE_WRITING = Duration.ofMillis(5300);
+
+    /** A sequencer that misses pings but still writes is most likely busy, so it gets this much more to reply, however late. */
+    private static final Duration GRACE_WHILE_WRITING = Duration.ofMillis(750);
+
+    /** No silence is borne for longer. That of a numbered log's sequencer always is, since it must be asked to pause. */
+    private static final Duration LONGEST_SILENCE = Duration.ofMillis(5300);
 
     /** A log that has not grown for this long has stopped. */
     private static final Duration STILL_LOG = Duration.ofMillis(800);
@@ -287,25 +288,36 @@ final class TakeoverPolicy {
                 && host.candidacy().stands();
     }
 
-    /** Waits for as long as shows that a log has stopped. Once its sequencer's time is up, asks that to pause, and returns true. */
+    /** Waits for as long as shows that a log has stopped. Once its sequencer's time is up, returns true. */
     private boolean letTheLogStop(Leader leader) {
         Scheduler scheduler = host.node().scheduler();
         boolean growing = scheduler.since(grewNanos).compareTo(LONGEST_SUCCESSION) < 0;
         Duration wait = Collections.min(List.of(
                 STILL_LOG.minus(scheduler.since(grewNanos)),
-                SILENCE_WHILE_WRITING.minus(scheduler.since(repliedNanos))));
+                silenceWhileWriting().minus(scheduler.since(repliedNanos))));
         if (wait.isPositive()) {
             scheduler.sleep(wait);
         }
         boolean asks = growing && !mayBeBusy() && host.candidacy().stands();
-        if (asks) {
+        if (asks && !timeline.known().byTerms()) {
             timeline.log().numbered().askToPause(scheduler, leader.epoch());
         }
         return asks;
     }
 
     private boolean mayBeBusy() {
-        return host.node().scheduler().since(repliedNanos).compareTo(SILENCE_WHILE_WRITING) < 0;
+        return host.node().scheduler().since(repliedNanos).compareTo(silenceWhileWriting()) < 0;
+    }
+
+    private Duration silenceWhileWriting() {
+        return timeline.known().byTerms()
+                ? Collections.min(List.of(silence().plus(GRACE_WHILE_WRITING), LONGEST_SILENCE))
+                : LONGEST_SILENCE;
+    }
+
+    private synchronized Duration silence() {
+        return Collections.min(
+                List.of(SILENCE.multipliedBy(1L << Math.min(unansweredTakeovers, MOST_DOUBLINGS)), LONGEST_SILENCE));
     }
 
     private boolean leadsAs(Leader leader) {
@@ -336,19 +348,15 @@ final class TakeoverPolicy {
 
     private synchronized boolean isOffered() {
         return offeredNanos instanceof Long nanos
-                && host.node().scheduler().since(nanos).compareTo(SILENCE_WHILE_WRITING) < 0;
+                && host.node().scheduler().since(nanos).compareTo(LONGEST_SILENCE) < 0;
     }
 
     private synchronized boolean isOutOfPatience(Duration delay) {
-        Duration patience = isOffered()
-                ? Duration.ZERO
-                : Collections.min(List.of(
-                        SILENCE.multipliedBy(1L << Math.min(unansweredTakeovers, MOST_DOUBLINGS)),
-                        SILENCE_WHILE_WRITING));
+        Duration patience = isOffered() ? Duration.ZERO : silence();
         return misses >= MISSES && host.node().scheduler().since(heardNanos).compareTo(patience.plus(delay)) >= 0;
     }
 
-    /** A sequencer that still writes wins most races for the next slot. */
+    /** A rival may have been lost on its way, and in a numbered log a sequencer that still writes wins most races. */
     private Sequencer fence(Head first) {
         Head end = first;
         for (int tries = 1; ; tries++) {

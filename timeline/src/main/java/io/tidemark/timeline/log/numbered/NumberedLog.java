@@ -14,6 +14,8 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.health.StoreHealth;
 import io.tidemark.timeline.log.Batch;
 import io.tidemark.timeline.log.CheckpointStore;
+import io.tidemark.timeline.log.Head;
+import io.tidemark.timeline.log.Insistence;
 import io.tidemark.timeline.log.LogNames;
 import io.tidemark.timeline.log.LogView;
 import io.tidemark.timeline.log.LossCheck;
@@ -21,14 +23,10 @@ import io.tidemark.timeline.log.SlotWriter;
 import io.tidemark.timeline.log.StoredForm;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Witness;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
@@ -49,8 +47,6 @@ public final class NumberedLog {
 
     record Boundary(long generation, long firstSlot) {}
 
-    private record OpenPut(long slot, Runnable awaitEnd) {}
-
     private final ObjectStore store;
     private final TableLog table;
     private final CheckpointStore checkpoints;
@@ -58,7 +54,6 @@ public final class NumberedLog {
     private final String boundaries;
     private final AtomicReference<Boundary> knownBoundary = new AtomicReference<>(new Boundary(0, 1));
     private final AtomicLong distrustedThrough = new AtomicLong();
-    private final Queue<OpenPut> openPuts = new ConcurrentLinkedQueue<>();
 
     public NumberedLog(ObjectStore store, String tableId, TableLog table) {
         this.store = store;
@@ -72,8 +67,13 @@ public final class NumberedLog {
         return new NumberedReader(this, view, losses, scheduler);
     }
 
-    public SlotWriter writer(LossCheck losses, Scheduler scheduler, CompletableFuture<?> ended) {
-        return new NumberedWriter(this, losses, scheduler, ended);
+    /** @param firstTerm takes over once the log is sealed */
+    public SlotWriter writer(SlotWriter firstTerm, LossCheck losses, Scheduler scheduler, CompletableFuture<?> ended) {
+        return new SealingWriter(
+                new NumberedWriter(this, losses, scheduler, ended),
+                firstTerm,
+                table.terms(),
+                new Insistence(scheduler, ended));
     }
 
     /** Returns when the sequencer of that epoch has had time to notice. */
@@ -97,36 +97,31 @@ public final class NumberedLog {
      * Deletes slots after raising the boundary above them.
      *
      * @param sweeps also takes what a crash or a deposed sequencer has left below the boundary
+     * @param sealed no slot can follow, so there may be nothing left to do
      */
-    public void trimThrough(long checkpointSlot, boolean sweeps) {
+    public void trimThrough(long checkpointSlot, boolean sweeps, boolean sealed) {
+        if (neverBegan()) {
+            return;
+        }
         long afterSlot = sweeps ? 0 : boundary().firstSlot() - 1;
+        if (sealed
+                && slotsAfter(afterSlot, 1).findAny().isEmpty()
+                && copies().through(checkpointSlot).isEmpty()) {
+            return;
+        }
         // A stalled put that landed after the trim would bring erased values back.
         stalledSlots().fillHolesThrough(checkpointSlot);
         mendLastBoundary(checkpointSlot);
         raiseBoundaryAbove(checkpointSlot);
-        awaitPutsThrough(checkpointSlot);
-        List<ObjectInfo> trimmed = store.listAfter(slots, slot(afterSlot), Integer.MAX_VALUE).stream()
-                .filter(found -> number(found.location()) <= checkpointSlot)
-                .toList();
-        Set<String> stubs = latePuts().leaveStubs(afterSlot, checkpointSlot, trimmed);
-        store.delete(trimmed.stream()
-                .map(ObjectInfo::location)
-                .filter(location -> !stubs.contains(location))
+        store.delete(slotsAfter(afterSlot, Integer.MAX_VALUE)
+                .filter(location -> number(location) <= checkpointSlot)
                 .toList());
         copies().forgetThrough(checkpointSlot);
     }
 
-    /** For the put of a {@linkplain LatePuts mark}, which no commit waits for. */
-    void holdTrimUntil(CompletableFuture<?> put, long slot, Scheduler scheduler) {
-        OpenPut open = new OpenPut(slot, () -> scheduler.await(put.handle((_, _) -> true)));
-        openPuts.add(open);
-        put.whenComplete((_, _) -> openPuts.remove(open));
-    }
-
-    private void awaitPutsThrough(long slot) {
-        List.copyOf(openPuts).stream()
-                .filter(put -> put.slot() <= slot)
-                .forEach(put -> put.awaitEnd().run());
+    /** The first slot of a table that was made at level 6 is its seal, and stays. */
+    private boolean neverBegan() {
+        return tokenOf(1).filter(Head::isByTerms).isPresent();
     }
 
     /** Readers look only for the generation after the one they know, so a lost one would hide the next from some of them. */
@@ -152,14 +147,19 @@ public final class NumberedLog {
 
     /** When the oldest slot above the boundary was stamped. */
     public Optional<Long> oldestSlotMillis() {
-        return slotsAfter(boundary().firstSlot() - 1, 1)
-                .flatMap(oldest -> read(number(oldest)).map(bytes -> decode(bytes, oldest)).stream())
-                .map(Batch::timeMillis)
-                .findFirst();
+        return neverBegan()
+                ? Optional.empty()
+                : slotsAfter(boundary().firstSlot() - 1, 1)
+                        .flatMap(oldest -> read(number(oldest)).map(bytes -> decode(bytes, oldest)).stream())
+                        .map(Batch::timeMillis)
+                        .findFirst();
     }
 
     /** The numbers of all that is stored, in order. Empty if a copy has outlived its slot. */
     public Optional<List<Long>> keptSlots() {
+        if (neverBegan()) {
+            return Optional.of(List.of());
+        }
         List<Long> kept = Stream.concat(
                         slotsAfter(0, Integer.MAX_VALUE).map(LogNames::number), stalledSlots().holes().stream())
                 .distinct()
@@ -195,10 +195,6 @@ public final class NumberedLog {
         return new StalledSlots(store, this);
     }
 
-    LatePuts latePuts() {
-        return new LatePuts(store, this);
-    }
-
     /** Returns false if the slot is taken, perhaps by these very bytes. */
     public boolean tryWrite(long slot, byte[] batch) {
         return store.putIfAbsent(slot(slot), batch);
@@ -227,7 +223,7 @@ public final class NumberedLog {
 
     Optional<byte[]> stored(long slot) {
         try {
-            return Optional.of(store.get(slot(slot))).filter(bytes -> !Arrays.equals(bytes, SlotCopies.CLAIM));
+            return Optional.of(store.get(slot(slot)));
         } catch (MissingObjectException absent) {
             return Optional.empty();
         }
@@ -243,7 +239,7 @@ public final class NumberedLog {
     }
 
     boolean exists(long slot) {
-        return store.stat(slot(slot)).filter(found -> !LatePuts.isStub(found)).isPresent();
+        return store.stat(slot(slot)).isPresent();
     }
 
     /** Zero if there is none after that one. */
@@ -255,9 +251,7 @@ public final class NumberedLog {
     }
 
     private Stream<String> slotsAfter(long slot, int limit) {
-        return store.listAfter(slots, slot(slot), limit).stream()
-                .filter(found -> !LatePuts.isStub(found))
-                .map(ObjectInfo::location);
+        return store.listAfter(slots, slot(slot), limit).stream().map(ObjectInfo::location);
     }
 
     /** Asks the store whether what was read from, or written to, this slot and later ones before now can be believed. */

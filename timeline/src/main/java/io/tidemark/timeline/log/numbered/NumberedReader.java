@@ -20,7 +20,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads slots up to the first that is absent, and makes sure that this one was neither trimmed nor lost. */
+/** Reads slots up to the seal, or up to the first that is absent, and makes sure that this one was neither trimmed nor lost. */
 public final class NumberedReader implements SlotReader {
     private static final int MAX_READ_AHEAD = 32;
     private static final int SLOTS_PER_BOUNDARY_CHECK = 512;
@@ -37,7 +37,6 @@ public final class NumberedReader implements SlotReader {
     private final LossCheck losses;
     private final Scheduler scheduler;
     private volatile CompletableFuture<?> overdueListing = CompletableFuture.completedFuture(true);
-    private volatile @Nullable Long endSeenNanos;
     private volatile @Nullable Long listedNanos;
 
     NumberedReader(NumberedLog log, LogView view, LossCheck losses, Scheduler scheduler) {
@@ -61,7 +60,8 @@ public final class NumberedReader implements SlotReader {
         Head end = read(from, overtaking);
         // After a second reading, only a hole can hide what was acknowledged before the first.
         for (boolean first = true;
-                end.slot() >= promisedSlot
+                !end.byTerms()
+                        && end.slot() >= promisedSlot
                         && end.slot() < losses.mustReach()
                         && (first || log.stalledSlots().mayHavePassed(end.slot() + 1));
                 first = false) {
@@ -69,25 +69,28 @@ public final class NumberedReader implements SlotReader {
             promisedSlot = losses.mustReach();
             end = read(end, overtaking);
         }
-        if (end.slot() < promisedSlot || end.state().instant() < promised) {
+        if (!end.byTerms() && (end.slot() < promisedSlot || end.state().instant() < promised)) {
             // The slots may have gone in a trim whose boundary was lost at once.
             log.distrustCheckpointedSlots(end.slot());
             if (!log.trusts(end.slot() + 1)) {
                 end = read(end, overtaking);
             }
         }
+        if (end.byTerms()) {
+            return end;
+        }
         losses.requireReached(end, promisedSlot, log.slot(end.slot() + 1));
         if (end.state().instant() < promised) {
             throw log.missingSlot(end.slot() + 1);
         }
-        endSeenNanos = startNanos;
+        losses.noteEndSeen(startNanos);
         return end;
     }
 
     /** The listing also finds a hole among slots that have no witness. */
     public void beforeFencing(Head known) {
         long startNanos = scheduler.nanoTime();
-        if (!losses.isWithin(listedNanos, LISTING_INTERVAL)) {
+        if (!known.byTerms() && !losses.isWithin(listedNanos, LISTING_INTERVAL)) {
             listSlotsAfter(known);
             listedNanos = startNanos;
         }
@@ -95,7 +98,9 @@ public final class NumberedReader implements SlotReader {
 
     /** Makes sure that an end is not a hole left by a lost slot. */
     public void requireNoHoleAfter(Head end) {
-        if (log.exists(end.slot() + 2) && view.awaitSearchInTurn().slot() == end.slot()) {
+        if (!end.byTerms()
+                && log.exists(end.slot() + 2)
+                && view.awaitSearchInTurn().slot() == end.slot()) {
             throw log.missingSlot(end.slot() + 1);
         }
     }
@@ -137,13 +142,16 @@ public final class NumberedReader implements SlotReader {
         if (end.slot() == 0) {
             throw log.missingSlot(1);
         }
+        if (end.byTerms()) {
+            return end;
+        }
         losses.requireReached(end, promisedSlot, log.slot(end.slot() + 1));
         return view.advance(end);
     }
 
     private Head readToEnd(Head from) {
         Head reached = from;
-        while (true) {
+        while (!reached.byTerms()) {
             List<byte[]> batches = readAfter(reached.slot());
             Runnable awaitWitness = askAboutAbsent(reached.slot() + batches.size() + 1);
             Runnable awaitAnnounced = view.announce(reached.slot() + batches.size());
@@ -160,6 +168,8 @@ public final class NumberedReader implements SlotReader {
                 return reached;
             }
         }
+        view.announce(reached.slot()).run();
+        return reached;
     }
 
     /** Reads up to the first absent slot, further ahead the longer the log turns out to be. */
@@ -204,7 +214,7 @@ public final class NumberedReader implements SlotReader {
     private Optional<Head> replayedThrough(long checkpointSlot) {
         long older = checkpoints.slotBefore(checkpointSlot);
         Head reached = older == 0 ? Head.START : checkpoints.read(older, TableState.UNBORN, scheduler);
-        while (reached.slot() < checkpointSlot) {
+        while (reached.slot() < checkpointSlot && !reached.byTerms()) {
             List<byte[]> batches = readAfter(reached.slot());
             // The oldest checkpoint passes for a trim, but slots from the first on show that there was none.
             if (batches.isEmpty() || !(older == 0 ? log.hasNoBoundary() : log.trusts(reached.slot() + 1))) {
@@ -235,7 +245,7 @@ public final class NumberedReader implements SlotReader {
     }
 
     private void beforeReading(Head known) {
-        if (losses.isWithin(endSeenNanos, LossCheck.GAP)) {
+        if (!losses.isAfterAGap()) {
             return;
         }
         CompletableFuture<?> witnessed = losses.askWitness();

@@ -9,7 +9,6 @@ import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.Insistence;
 import io.tidemark.timeline.log.LossCheck;
 import io.tidemark.timeline.log.SlotWriter;
-import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.log.WitnessWriter;
 import java.time.Duration;
@@ -18,9 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -29,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts each slot if it is absent, and then makes sure that it had not been trimmed or lost. */
 final class NumberedWriter implements SlotWriter {
-    /** A store's client gives a try up no sooner, and then makes another unseen. */
-    private static final Duration LONGEST_SINGLE_TRY = Duration.ofSeconds(3);
-
     /** Whether no other server had come as far as the slot, by requests that began at that time. */
     private record Look(long slot, long nanos, CompletableFuture<Boolean> free) {}
 
@@ -42,10 +36,6 @@ final class NumberedWriter implements SlotWriter {
     private final List<WitnessWriter> witnesses;
     private final RightOfWay rightOfWay;
     private final StalledSlots stalled;
-    private final LatePuts late;
-
-    /** Those for the slot that is being written. */
-    private final Queue<CompletableFuture<Boolean>> puts = new ConcurrentLinkedQueue<>();
 
     private volatile OptionalLong lastPutNanos = OptionalLong.empty();
     private volatile @Nullable Look look;
@@ -60,7 +50,6 @@ final class NumberedWriter implements SlotWriter {
         this.scheduler = scheduler;
         this.insistence = new Insistence(scheduler, ended);
         this.rightOfWay = new RightOfWay(log, scheduler);
-        this.late = log.latePuts();
         this.stalled = log.stalledSlots();
         this.witnesses = WitnessWriter.allOf(log.table(), scheduler, ended);
     }
@@ -87,63 +76,6 @@ final class NumberedWriter implements SlotWriter {
 
     @Override
     public boolean write(Head before, Head next, byte[] bytes) {
-        boolean deposes =
-                lastPutNanos.isEmpty() && !before.state().leader().url().isEmpty();
-        boolean written = store(before, next, bytes);
-        CompletableFuture<Void> answered = CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new));
-        puts.clear();
-        if (late.mayFollow(next.state())) {
-            if (written && deposes) {
-                markPutsOfTheLastSequencer(before);
-            } else if (!answered.isDone() || answered.isCompletedExceptionally()) {
-                mark(next.slot(), () -> Optional.of(before.token()))
-                        .thenAcceptBoth(answered, (name, _) -> scheduler.start(() -> name.ifPresent(late::unmark)));
-            }
-        }
-        return written;
-    }
-
-    /** It may have been lost in the put of this slot, or before it could mark the one before. */
-    private void markPutsOfTheLastSequencer(Head before) {
-        mark(before.slot() + 1, () -> Optional.of(before.token()));
-        mark(
-                before.slot(),
-                () -> log.read(before.slot())
-                        .map(bytes ->
-                                TableLog.decode(bytes, log.slot(before.slot())).previousToken()));
-    }
-
-    /** Gives the mark's name. */
-    private CompletableFuture<Optional<String>> mark(long slot, Supplier<Optional<String>> previousToken) {
-        long millis = scheduler.nowMillis();
-        CompletableFuture<Optional<String>> marked = scheduler.fork(() -> insistence
-                .persistently(() -> Optional.of(previousToken.get().map(token -> late.mark(millis, token, slot))))
-                .orElse(Optional.empty()));
-        log.holdTrimUntil(marked, slot, scheduler);
-        return marked;
-    }
-
-    /** Notes whether a put may still land. One that failed may, and so may an earlier try of one that took long. */
-    private boolean tracked(CompletableFuture<Boolean> answered, BooleanSupplier put) {
-        long startNanos = scheduler.nanoTime();
-        try {
-            boolean stored = put.getAsBoolean();
-            if (scheduler.since(startNanos).compareTo(LONGEST_SINGLE_TRY) < 0) {
-                answered.complete(true);
-            }
-            return stored;
-        } finally {
-            answered.cancel(false);
-        }
-    }
-
-    private CompletableFuture<Boolean> newPut() {
-        CompletableFuture<Boolean> answered = new CompletableFuture<>();
-        puts.add(answered);
-        return answered;
-    }
-
-    private boolean store(Head before, Head next, byte[] bytes) {
         long slot = next.slot();
         if (rightOfWay.isAsked(before.state().leader().epoch(), !isGapSince(lastEndNanos)) && losesInAPause(slot)) {
             return false;
@@ -253,8 +185,7 @@ final class NumberedWriter implements SlotWriter {
     }
 
     private CompletableFuture<Boolean> beginBeside(BooleanSupplier put) {
-        CompletableFuture<Boolean> answered = newPut();
-        return scheduler.fork(() -> tracked(answered, put));
+        return scheduler.fork(put::getAsBoolean);
     }
 
     private boolean losesInAPause(long slot) {
@@ -324,17 +255,14 @@ final class NumberedWriter implements SlotWriter {
                         overdueFor(bytes),
                         () -> (seemsLocked.getAsBoolean() && isDecidedByCopy(slot, bytes)) || tryWrite(slot, bytes)
                                 ? Optional.of(true)
-                                : log.stored(slot)
-                                        .map(stored -> Arrays.equals(stored, bytes))
-                                        // A trim may have left a stub.
-                                        .or(() -> log.isBelowBoundary(slot) ? Optional.of(false) : Optional.empty())))
+                                : log.stored(slot).map(stored -> Arrays.equals(stored, bytes))))
                 .orElse(false);
     }
 
     /** A slow try may land after its repeat has been trimmed, and would bring erased values back. */
     private boolean tryWrite(long slot, byte[] bytes) {
         long startNanos = scheduler.nanoTime();
-        boolean stored = tracked(newPut(), () -> log.tryWrite(slot, bytes));
+        boolean stored = log.tryWrite(slot, bytes);
         if (stored && scheduler.since(startNanos).compareTo(OVERDUE) >= 0) {
             scheduler.start(() -> log.forgetIfBelowBoundary(slot));
         }

@@ -1,0 +1,218 @@
+package io.tidemark.timeline.log.terms;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.timeline.log.Head;
+import io.tidemark.timeline.log.Insistence;
+import io.tidemark.timeline.log.LossCheck;
+import io.tidemark.timeline.log.SlotWriter;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.WitnessWriter;
+import io.tidemark.timeline.log.terms.Segment.Kind;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one term. Each step is the same two round trips: put an object under both its names, and then see them in a listing
+ * that shows the origin and no later term. Any later term must then see it too, since that lists after its own ballot.
+ */
+public final class TermWriter implements SlotWriter {
+    /** The origin, a fence and a slot. */
+    private static final int NAMES_TO_CONFIRM = 6;
+
+    /** With room for the ballots of rivals. */
+    private static final int NAMES_TO_SUCCEED = 12;
+
+    /** A store that is slow for all requests would only get more of them. */
+    private static final int LISTINGS_UNTIL_OVERDUE = 3;
+
+    private final TableLog table;
+    private final TermLog log;
+    private final TermReader reader;
+    private final LossCheck losses;
+    private final Scheduler scheduler;
+    private final Insistence insistence;
+    private final List<WitnessWriter> witnesses;
+    private volatile Term term;
+    private long segments;
+    private @Nullable Fence fence;
+    private volatile @Nullable Long confirmedNanos;
+
+    TermWriter(TableLog table, TermReader reader, LossCheck losses, Scheduler scheduler, CompletableFuture<?> ended) {
+        this.table = table;
+        this.log = table.terms();
+        this.reader = reader;
+        this.losses = losses;
+        this.scheduler = scheduler;
+        this.insistence = new Insistence(scheduler, ended);
+        this.witnesses = WitnessWriter.allOf(table, scheduler, ended);
+        this.term = Term.first(scheduler);
+    }
+
+    @Override
+    public Optional<String> term() {
+        return Optional.of(term.id());
+    }
+
+    @Override
+    public Optional<Head> succeed(Head seen, boolean restored) {
+        Top before = reader.awaitSuccessor();
+        if (before.last() instanceof Segment last
+                && last.kind() == Kind.OPENING
+                && last.firstSlot() > seen.slot()
+                && before.endsWithASlot()) {
+            return Optional.empty();
+        }
+        if (!(depose(Term.after(before, scheduler), before, seen).orElse(null) instanceof Top top)) {
+            return Optional.empty();
+        }
+        Head end = reader.readUnconfirmed(seen, top);
+        // What made this server try no longer holds, so it leaves the log as it has found it.
+        boolean outdated = !end.state().leader().equals(seen.state().leader())
+                || end.state().header().dropped() != seen.state().header().dropped();
+        return begin(outdated ? Kind.SEAL : Kind.OPENING, end.slot() + 1, log.holderOfEnd(top)) && !outdated
+                ? Optional.of(end)
+                : Optional.empty();
+    }
+
+    /** Ends the log's last term with none in its place. Any successor that tries meanwhile goes first. */
+    void seal(Top before, Head known) {
+        depose(Term.after(before, scheduler).yielding(), before, known)
+                .ifPresent(top -> begin(Kind.SEAL, Math.max(top.end(), known.slot()) + 1, log.holderOfEnd(top)));
+    }
+
+    /** Returns a listing with all that earlier terms can ever confirm. */
+    private Optional<Top> depose(Term next, Top before, Head known) {
+        term = next;
+        LongSupplier witnessed = losses.askHighestWitnessed();
+        scheduler.start(() -> log.holderOfEnd(before));
+        Pair ballot = new Segment(term, 0, Kind.BALLOT, 0).fence();
+        return insistence
+                .persistently(() -> {
+                    put(ballot, Fence.blank());
+                    losses.reachAtLeast(witnessed.getAsLong());
+                    long promised = losses.mustReach();
+                    Top top = reader.top(NAMES_TO_SUCCEED);
+                    losses.requireReached(Math.max(top.end(), known.slot()), promised, reader.locationAfter(top));
+                    return judge(top, ballot).map(_ -> top);
+                })
+                .filter(top -> !top.hasTermAfter(term));
+    }
+
+    @Override
+    public boolean open(Head head) {
+        return fence != null || begin(Kind.SEQUEL, head.slot() + 1, null);
+    }
+
+    @Override
+    public boolean cut(Head head) {
+        Segment current = Objects.requireNonNull(fence).segment();
+        return head.slot() < current.firstSlot() || begin(Kind.SEQUEL, head.slot() + 1, current);
+    }
+
+    /** A put that stalls may lock its name, so the next try takes another. */
+    private boolean begin(Kind kind, long firstSlot, @Nullable Segment previous) {
+        for (Duration limit = overdueFor(Fence.blank()); !insistence.ended().isDone(); limit = limit.multipliedBy(2)) {
+            Fence tried = Fence.withNewKey(new Segment(term, ++segments, kind, firstSlot), previous, scheduler);
+            Pair names = tried.segment().fence();
+            CompletableFuture<Boolean> givenUp = new CompletableFuture<>();
+            Insistence once = new Insistence(scheduler, givenUp);
+            CompletableFuture<?> stored = scheduler.start(() -> inBoth(
+                    names,
+                    name -> once.persistently(() -> {
+                        log.putOnce(name, tried.encode());
+                        return Optional.of(true);
+                    })));
+            boolean inTime =
+                    scheduler.awaitDone(CompletableFuture.anyOf(stored, insistence.ended()), limit) && stored.isDone();
+            givenUp.complete(true);
+            if (inTime) {
+                scheduler.await(stored);
+                Optional<Boolean> verdict = confirm(names);
+                if (verdict.isPresent()) {
+                    fence = tried;
+                    log.remember(tried);
+                    return verdict.get();
+                }
+                scheduler.sleep(Insistence.RETRY_PAUSE);
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public boolean write(Head before, Head next, byte[] batch) {
+        long slot = next.slot();
+        Fence current = Objects.requireNonNull(fence);
+        Pair names = current.segment().slot(slot);
+        byte[] bytes = current.encrypt(slot, batch);
+        boolean written = insistence
+                .persistently(() -> {
+                    put(names, bytes);
+                    // In a gap another server may have taken over, and the store may have lost its whole term.
+                    LongSupplier witnessed =
+                            losses.isWithin(confirmedNanos, LossCheck.GAP) ? () -> 0 : losses.askHighestWitnessed();
+                    return confirm(names).map(stored -> stored && !hidesALoss(names, witnessed.getAsLong() >= slot));
+                })
+                .orElse(false);
+        if (written) {
+            table.note(next);
+            witnesses.forEach(witness -> witness.begin(slot));
+        }
+        return written;
+    }
+
+    /** A successor may also have taken this very slot for its own start, and then its term is listed. */
+    private boolean hidesALoss(Pair slot, boolean witnessed) {
+        if (witnessed && !log.top().hasTermAfter(term)) {
+            log.withdraw(slot);
+        }
+        return witnessed;
+    }
+
+    private void put(Pair names, byte[] bytes) {
+        inBoth(
+                names,
+                name -> insistence.firstAnswer(overdueFor(bytes), () -> {
+                    log.put(name, bytes);
+                    return Optional.of(true);
+                }));
+    }
+
+    private void inBoth(Pair names, Consumer<String> request) {
+        CompletableFuture<?> second = scheduler.start(() -> request.accept(names.second()));
+        request.accept(names.first());
+        scheduler.await(second);
+    }
+
+    /** Empty if they must be put again. */
+    private Optional<Boolean> confirm(Pair names) {
+        long startNanos = scheduler.nanoTime();
+        Optional<Boolean> verdict = insistence
+                .persistently(() -> Optional.of(insistence.firstAnswer(
+                        overdueFor(Fence.blank()), () -> judge(reader.top(NAMES_TO_CONFIRM), names))))
+                .orElse(Optional.of(false));
+        if (verdict.isPresent()) {
+            confirmedNanos = startNanos;
+        }
+        return verdict;
+    }
+
+    private Optional<Boolean> judge(Top top, Pair names) {
+        if (top.hasTermAfter(term)) {
+            return Optional.of(false);
+        }
+        return top.shows(names) ? Optional.of(true) : Optional.empty();
+    }
+
+    private Duration overdueFor(byte[] bytes) {
+        return Collections.max(
+                List.of(Insistence.overdueFor(bytes), reader.listingTime().multipliedBy(LISTINGS_UNTIL_OVERDUE)));
+    }
+}
