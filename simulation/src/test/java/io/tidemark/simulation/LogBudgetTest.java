@@ -1,11 +1,11 @@
 package io.tidemark.simulation;
 
-import io.tidemark.format.run.Layout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.engine.cluster.server.TableDefinition;
-import io.tidemark.engine.command.AddColumn;
 import io.tidemark.engine.command.CreateIndex;
+import io.tidemark.engine.command.ReadPin;
+import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.simulation.Turns.Node;
@@ -28,10 +28,10 @@ class LogBudgetTest {
     private Turns turns;
     private Node sequencer;
     private Node follower;
-    private int columns;
 
     static Stream<Arguments> storesAndDelays() {
-        return Stream.of(StoreKind.values()).flatMap(kind -> Stream.of(30, 300).map(millis -> Arguments.of(kind, millis)));
+        return Stream.of(StoreKind.values())
+                .flatMap(kind -> Stream.of(30, 300).map(millis -> Arguments.of(kind, millis)));
     }
 
     @ParameterizedTest
@@ -60,7 +60,8 @@ class LogBudgetTest {
 
             Index index = read(sequencer).index("id");
             assertThat(index.ready()).isTrue();
-            assertThat(Stream.of(index.lockTimes().planMillis(), index.lockTimes().finalMillis()))
+            assertThat(Stream.of(
+                            index.lockTimes().planMillis(), index.lockTimes().finalMillis()))
                     .allSatisfy(time -> assertThat(time).isBetween(1.0 * millis, 2.0 * millis));
         });
     }
@@ -88,10 +89,10 @@ class LogBudgetTest {
         });
     }
 
+    /** A pin is a record with no request before it, and its id is its instant. */
     private long record() {
-        AddColumn change = new AddColumn(new ColumnDefinition("c" + columns++, "long", false));
         TableState known = sequencer.server().knownTables().getFirst();
-        return turns.on(sequencer.context(), () -> sequencer.server().execute(known, change));
+        return turns.on(sequencer.context(), () -> sequencer.server().execute(known, new ReadPin.Take()));
     }
 
     private TableState read(Node node) {
@@ -103,9 +104,11 @@ class LogBudgetTest {
         turns.run(_ -> {
             sequencer = turns.startServer();
             List<ColumnDefinition> id = List.of(new ColumnDefinition("id", "long", true));
-            turns.on(sequencer.context(), () -> sequencer
-                    .server()
-                    .createTable(new TableDefinition("t", Schemas.create(id, List.of()), Retention.DEFAULT)));
+            turns.on(
+                    sequencer.context(),
+                    () -> sequencer
+                            .server()
+                            .createTable(new TableDefinition("t", Schemas.create(id, List.of()), Retention.DEFAULT)));
             read(sequencer);
             record();
             follower = turns.startServer();

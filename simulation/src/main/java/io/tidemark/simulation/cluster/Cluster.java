@@ -225,7 +225,7 @@ public final class Cluster {
                 from, new Call(from.name(), to.name(), Call.Verb.ASK, what), timeout, () -> to.receive(request));
     }
 
-    Machine machine(String url) {
+    public Machine machine(String url) {
         return machines().stream()
                 .filter(machine -> machine.name().equals(url))
                 .findFirst()

@@ -169,7 +169,8 @@ public final class FurtherStores {
             int prefix = nameOf(folder).length() - folder.length();
             return all.list(nameOf(folder), Integer.MAX_VALUE).stream()
                     .filter(info -> isOwn(info.location()))
-                    .filter(info -> !(unclaimed.contains(address) && info.location().contains("/terms/0-origin")))
+                    .filter(info ->
+                            !(unclaimed.contains(address) && info.location().contains("/terms/0-origin")))
                     .limit(limit)
                     .map(info -> new ObjectInfo(info.location().substring(prefix), info.size(), info.etag()))
                     .toList();

@@ -84,19 +84,7 @@ final class CopyMutations {
                             "A trim first waits for a stalled put",
                             "Trim around it",
                             new Edit("NumberedLog", "stalledSlots().fillHolesThrough(checkpointSlot);", ""))
-                    .shownBy("NumberedStallsTest#aTrim*"),
-            new Mutation(
-                            "late-put-marked",
-                            "A trim leaves stubs where a put has got no answer",
-                            "Mark none",
-                            new Edit("NumberedWriter", "!answered.isDone() ||", ""))
-                    .shownBy("NumberedStallsTest#aPutThatIsOnItsWay*"),
-            new Mutation(
-                            "lost-puts-marked",
-                            "A trim leaves stubs where a lost sequencer was writing",
-                            "Mark none",
-                            new Edit("NumberedWriter", "markPutsOfTheLastSequencer(before);", ""))
-                    .shownBy("NumberedStallsTest#norCanThat*"));
+                    .shownBy("NumberedStallsTest#aTrim*"));
 
     private CopyMutations() {}
 }

@@ -1,7 +1,5 @@
 package io.tidemark.simulation.reports;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.Arguments;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -35,7 +33,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An address leads to an empty bucket for a while. It takes writes, and only its lack of a claim shows it. */
@@ -67,7 +67,9 @@ class BlankStoreTest {
     void aSlotThatWentThereBetweenTwoSightingsOfTheClaimIsNotAcknowledged(Blank blank, Story.Log log) {
         tellOfAHost(blank, log, story -> {
             Write write = story.request(story.upload(story.spec(), row(1, "second")));
-            story.cluster.faults().swallow(name -> name.matches(".*(/slots/|/copies/|-slot-).*"), Duration.ofMillis(500));
+            story.cluster
+                    .faults()
+                    .swallow(name -> name.matches(".*(/slots/|/copies/|-slot-).*"), Duration.ofMillis(500));
 
             story.await("the commit", () -> Client.succeeds(() -> story.client.commit(write)));
 

@@ -1,7 +1,5 @@
 package io.tidemark.simulation.reports;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.tidemark.simulation.reports.Story.TAGGED;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,12 +13,13 @@ import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.world.Fate;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.simulation.world.RarePath;
-import io.tidemark.timeline.log.numbered.SlotCopies;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Ways in which other systems' logs have lost or doubled a commit. See journal/decisions/faults-of-other-systems.md. */
 class LogReportsTest {
@@ -56,8 +55,7 @@ class LogReportsTest {
             story.build(Layout.SORTED, "tag");
             story.client.process().sleep(Duration.ofSeconds(2));
             Write write = story.request(story.upload(story.spec(), row(1, "a")));
-            story.hold(Story.PUT_OF_A_SLOT)
-                    .release(Fate.REPLY_LOST);
+            story.hold(Story.PUT_OF_A_SLOT).release(Fate.REPLY_LOST);
 
             long instant = story.client.commit(write);
             assertThat(story.cluster.world().reached()).contains(RarePath.REPLY_LOST);
@@ -93,7 +91,11 @@ class LogReportsTest {
 
             // The old sequencer acknowledges nothing itself: it passes the request on to its successor.
             assertThat(story.outcomeOf(late)).isGreaterThan(cleaned);
-            assertThat(story.cluster.world().reached()).contains(log == Story.Log.NUMBERED ? RarePath.TRIMMED_SLOT_WON_AGAIN : RarePath.WRITTEN_AFTER_A_BALLOT);
+            assertThat(story.cluster.world().reached())
+                    .contains(
+                            log == Story.Log.NUMBERED
+                                    ? RarePath.TRIMMED_SLOT_WON_AGAIN
+                                    : RarePath.WRITTEN_AFTER_A_BALLOT);
             for (Machine server : story.cluster.servers()) {
                 story.client.through(server);
                 assertThat(story.equalToAt(cleaned, "tag", "late")).isEmpty();
@@ -123,7 +125,8 @@ class LogReportsTest {
                     story.cluster.servers().get(1 - story.cluster.servers().indexOf(old)));
             story.write(row(7, "late"));
 
-            assertThat(story.cluster.stores(log == Story.Log.NUMBERED ? slot : slot.replaceFirst("a$", "b"))).isTrue();
+            assertThat(story.cluster.stores(log == Story.Log.NUMBERED ? slot : slot.replaceFirst("a$", "b")))
+                    .isTrue();
             assertThat(story.equalTo("tag", "late")).containsExactly(6, 7);
         });
     }

@@ -13,7 +13,6 @@ import io.tidemark.simulation.world.Fate;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
-import io.tidemark.timeline.log.numbered.SlotCopies;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.tidemark.simulation.reports;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -35,6 +34,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Under {@code --trust-clocks}, reads learn the log's end from other nodes. */
@@ -291,12 +291,7 @@ class PanelTest {
             Machine sequencer = story.cluster.sequencer();
             Machine cutOff = followerIn(story);
             Write write = story.request(story.upload(story.spec(), row(1, "new")));
-            story.cluster
-                    .faults()
-                    .refuse(
-                            Story.PUT_OF_A_SLOT,
-                            _ -> ErrorCode.UNAVAILABLE.error("Away"),
-                            FAULT);
+            story.cluster.faults().refuse(Story.PUT_OF_A_SLOT, _ -> ErrorCode.UNAVAILABLE.error("Away"), FAULT);
             story.meanwhile(writer -> writer.through(sequencer).commit(write));
             story.await(
                     "the copy",

@@ -4,7 +4,6 @@ import static io.tidemark.simulation.reports.Story.TAGGED;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.LimitIndex;

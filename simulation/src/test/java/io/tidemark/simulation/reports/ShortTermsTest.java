@@ -1,6 +1,5 @@
 package io.tidemark.simulation.reports;
 
-import io.tidemark.store.ObjectInfo;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.tidemark.engine.Settings;
 import io.tidemark.engine.index.RunUpkeep;
 import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.Retention;
 import java.time.Duration;
@@ -56,10 +56,15 @@ class ShortTermsTest {
     void theLogIsTrimmed() {
         tell(story -> {
             story.write(row(1, "a"));
-            String firstSlot = story.client
+            String firstSlot = story
+                    .client
                     .store()
                     .list(TableLog.folderOf(story.state().id()) + "terms/", 9)
-.stream().map(ObjectInfo::location).filter(name -> name.contains("-slot-")).findFirst().orElseThrow();
+                    .stream()
+                    .map(ObjectInfo::location)
+                    .filter(name -> name.contains("-slot-"))
+                    .findFirst()
+                    .orElseThrow();
 
             passLives(story, 2 * PERIOD_SECONDS);
 

@@ -4,8 +4,8 @@ import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Envelope;
-import io.tidemark.format.part.PartKind;
 import io.tidemark.engine.command.Clean;
+import io.tidemark.format.part.PartKind;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.world.Call;
@@ -27,7 +27,8 @@ class StalledPutTest {
         tell(story -> {
             List<Hold> puts = List.of(story.hold(Story.PUT_OF_A_SLOT), story.hold(Story.COPY_OF_A_SLOT));
 
-            assertThat(endsWithin(story, commit(story, story.cluster.sequencer(), 2), 1)).isTrue();
+            assertThat(endsWithin(story, commit(story, story.cluster.sequencer(), 2), 1))
+                    .isTrue();
             assertThat(puts).allMatch(Hold::isCaught);
         });
     }
@@ -39,7 +40,8 @@ class StalledPutTest {
             CompletableFuture<?> purge = story.meanwhile(client -> client.execute(new Clean(0L, true)));
             lock(story, first);
 
-            assertThat(endsWithin(story, commit(story, story.cluster.sequencer(), 2), 1)).isTrue();
+            assertThat(endsWithin(story, commit(story, story.cluster.sequencer(), 2), 1))
+                    .isTrue();
             assertThat(endsWithin(story, purge, 5)).isTrue();
         });
     }
@@ -51,7 +53,8 @@ class StalledPutTest {
             Machine first = story.cluster.sequencer();
             Hold put = story.hold(putOf(step));
             first.crash();
-            Machine second = story.cluster.machine(put.awaitCaught(story.client.process()).from());
+            Machine second = story.cluster.machine(
+                    put.awaitCaught(story.client.process()).from());
             story.client.process().sleep(Duration.ofMillis(20));
             second.process().pause();
             lock(story, put);
@@ -112,8 +115,8 @@ class StalledPutTest {
     private static CompletableFuture<Long> commit(Story story, Machine server, int id) {
         return story.meanwhile(client -> {
             client.through(server);
-            return client.commit(story.request(client.upload(
-                    client.table().spec(), PartKind.ROWS, List.<Object[]>of(row(id, "a")))));
+            return client.commit(story.request(
+                    client.upload(client.table().spec(), PartKind.ROWS, List.<Object[]>of(row(id, "a")))));
         });
     }
 
@@ -125,7 +128,9 @@ class StalledPutTest {
         Cluster cluster = Story.ofQuickNodes(1, Story.schema(List.of(), "id int", "tag string"));
         Story.tell(cluster, 3, story -> {
             story.write(row(1, "a"));
-            story.cluster.servers().forEach(server -> story.client.through(server).table());
+            story.cluster
+                    .servers()
+                    .forEach(server -> story.client.through(server).table());
             story.client.process().sleep(Duration.ofSeconds(2));
             script.accept(story);
         });

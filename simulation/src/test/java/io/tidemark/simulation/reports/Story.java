@@ -47,7 +47,8 @@ final class Story {
     /** Tables of these two columns, with {@code id} as the key, serve most reports. */
     static final Schema TAGGED = schema(List.of("id"), "id int", "tag string");
 
-    static final Predicate<Call> PUT_OF_A_SLOT = call -> isAPut(call) && call.subject().matches(".*(/slots/.*|-slot-\\d+\\.a)");
+    static final Predicate<Call> PUT_OF_A_SLOT =
+            call -> isAPut(call) && call.subject().matches(".*(/slots/.*|-slot-\\d+\\.a)");
 
     /** In a log by terms, that is its twin. */
     static final Predicate<Call> COPY_OF_A_SLOT =
@@ -83,7 +84,10 @@ final class Story {
 
     static void tell(Log log, Schema schema, Consumer<Story> script) {
         for (int seed = 1; seed <= SEEDS; seed++) {
-            tell(log.in(new Cluster(new World(seed, null), schema, Retention.DEFAULT, NO_BACKGROUND_UPKEEP)), 2, script);
+            tell(
+                    log.in(new Cluster(new World(seed, null), schema, Retention.DEFAULT, NO_BACKGROUND_UPKEEP)),
+                    2,
+                    script);
         }
     }
 

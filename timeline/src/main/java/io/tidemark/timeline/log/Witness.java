@@ -1,10 +1,10 @@
 package io.tidemark.timeline.log;
 
-import io.tidemark.timeline.log.terms.TermLog;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.log.terms.TermLog;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;

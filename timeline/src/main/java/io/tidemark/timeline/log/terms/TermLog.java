@@ -23,6 +23,9 @@ public final class TermLog {
     /** The origin, a fence, and one more. To fill a longer listing, a versioned bucket may step over many deleted slots. */
     static final int NAMES_TO_READ = 5;
 
+    /** With room for those of rivals. */
+    static final int NAMES_WITH_BALLOTS = 12;
+
     private static final int NAMES_TO_SWEEP = 1000;
     private static final int FENCES_REMEMBERED = 4;
 
@@ -144,7 +147,8 @@ public final class TermLog {
     }
 
     Top list(int firstLimit) {
-        for (int limit = firstLimit; ; limit *= 4) {
+        boolean hasBallots = lastTop instanceof Top last && last.isChangingHands();
+        for (int limit = hasBallots ? Math.max(firstLimit, NAMES_WITH_BALLOTS) : firstLimit; ; limit *= 4) {
             List<String> names = store.list(folder, limit).stream()
                     .map(found -> found.location().substring(folder.length()))
                     .toList();

@@ -26,9 +26,6 @@ public final class TermWriter implements SlotWriter {
     /** The origin, a fence and a slot. */
     private static final int NAMES_TO_CONFIRM = 6;
 
-    /** With room for the ballots of rivals. */
-    private static final int NAMES_TO_SUCCEED = 12;
-
     /** A store that is slow for all requests would only get more of them. */
     private static final int LISTINGS_UNTIL_OVERDUE = 3;
 
@@ -98,7 +95,7 @@ public final class TermWriter implements SlotWriter {
                     put(ballot, Fence.blank());
                     losses.reachAtLeast(witnessed.getAsLong());
                     long promised = losses.mustReach();
-                    Top top = reader.top(NAMES_TO_SUCCEED);
+                    Top top = reader.top(TermLog.NAMES_WITH_BALLOTS);
                     losses.requireReached(Math.max(top.end(), known.slot()), promised, reader.locationAfter(top));
                     return judge(top, ballot).map(_ -> top);
                 })
