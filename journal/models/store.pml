@@ -18,6 +18,10 @@
 #define READS 0
 #endif
 
+#ifndef mayLose
+#define mayLose(g, b) true
+#endif
+
 #define ACTORS (WRITERS + 1)
 #define READER WRITERS
 #define REAL 0
@@ -109,6 +113,7 @@ active proctype faults() provided (!abandoned) {
     :: atomic {
         losses < LOSSES -> losses++;
         select (g : 0 .. GROUPS - 1); select (b : 0 .. NAMES - 1);
+        need(mayLose(g, b));
         d_step { change(REAL, g, stored[g] & ~(1 << b)); g = 0; b = 0 }
     }
     :: d_step { swaps < SWAPS -> swaps++; bucket = !bucket }

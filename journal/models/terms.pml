@@ -1,52 +1,65 @@
-/* A log in which each term has its own names. See ../decisions/the-next-log.md. Each WITHOUT_ switch takes one rule out. */
+/*
+ * The log by terms, as it is built. See ../decisions/the-log-by-terms.md. Each WITHOUT_ switch takes one rule out.
+ * Tokens make terms unique and ordered, so here a writer takes any term that no other has, even an old one.
+ * A term has a ballot and five entries: an opening fence or a seal, two slots, a sequel's fence, and one more slot.
+ */
 #ifndef TERMS
 #define TERMS 3
 #endif
 #define GROUPS TERMS
 #define NAMES 12
+#define ENTRIES 5
+#define SEQUEL 3
+
+#define FIRST(k) (4 << (2 * (k)))
+#if (LOSSES || SWAPS) && !defined(WITHOUT_TWIN)
+#define SECOND(k) (8 << (2 * (k)))
+#define BALLOT 3
+#else
+/* Twins matter only where something is lost. */
+#define SECOND(k) 0
+#define BALLOT 1
+#endif
+#define BOTH(k) (FIRST(k) | SECOND(k))
+
+#if READS && !defined(WITHOUT_ASSUMPTION)
+/* A store keeps at least one record of what it has acknowledged, and a reader may show a slot whose twin is still on its way. */
+#define mayLose(g, b) (stored[g] & (1 << ((b) ^ 1)))
+#endif
 #include "store.pml"
 
 #define NONE 255
-#define FENCE 1
-#define OWNER(w) (2 << (w))
-#define OWNERS 14
-#define SLOT(k) (16 << (k))
-#ifdef WITHOUT_TWIN
-#define TWIN(k) 0
-#define MARK(k) (256 << (k))
-#else
-#define TWIN(k) (64 << (k))
-#define MARK(k) ((256 | 1024) << (k))
-#endif
-#define BOTH(k) (SLOT(k) | TWIN(k))
-#define BATCHES (BOTH(0) | BOTH(1))
-#define MARKS (MARK(0) | MARK(1))
-#define batch(t, k) (1 << (2 * (t) + (k)))
+#define isFence(k) ((k) == 0 || (k) == SEQUEL)
+#define batch(t, k) (2 << (3 * (t) + ((k) == 4 -> 2 : (k) - 1)))
+#define entry(t, k) (ENTRIES * (t) + (k))
+#define termOf(e) ((e) / ENTRIES)
+#define segmentOf(e) (2 * termOf(e) + ((e) % ENTRIES >= SEQUEL))
+#define isStored(e) (here(termOf(e)) & BOTH((e) % ENTRIES))
+#define length(h) (((h) & 1) + ((h) >> 1 & 1) + ((h) >> 2 & 1) + ((h) >> 3 & 1) + ((h) >> 4 & 1) + ((h) >> 5 & 1) \
+    + ((h) >> 6 & 1) + ((h) >> 7 & 1) + ((h) >> 8 & 1) + ((h) >> 9 & 1))
+/* The slot before the first term. */
+#define BASE 1
 
 #ifdef WITHOUT_ORIGIN
 #define rightBucket true
 #else
 #define rightBucket sawOrigin
 #endif
-#ifdef WITHOUT_LASTING_FENCES
-#define TRIMMED 4095
-#else
-#define TRIMMED (BATCHES | MARKS)
-#endif
 
-short body[2 * TERMS];
+short body[ENTRIES * TERMS];
+bit taken[TERMS], sealed[TERMS], inFlight[TERMS];
 /* What the term's sequencer tells a reader who asks. It does so even after it was deposed. */
 short confirmed[TERMS];
-/* The slots below this one, counted as 2 * term + k, are in a checkpoint and may be deleted in any order. */
+/* The slots before this entry are in a checkpoint, and may be deleted in any order. */
 byte trimBelow;
 
-/* Sets topTerm, and top to the newest slot. */
+/* Sets topTerm, and top to the newest entry. */
 inline summarize() {
     d_step {
         topTerm = 0; top = NONE;
-        for (n : 0 .. TERMS - 1) {
-            topTerm = (saw(n) -> n : topTerm);
-            top = (saw(n) & BOTH(1) -> 2 * n + 1 : (saw(n) & BOTH(0) -> 2 * n : top))
+        for (n : 0 .. ENTRIES * TERMS - 1) {
+            topTerm = (saw(termOf(n)) -> termOf(n) : topTerm);
+            top = (saw(termOf(n)) & BOTH(n % ENTRIES) -> n : top)
         }
         skip
     }
@@ -55,80 +68,88 @@ inline summarize() {
 #define sawAll(t, names) ((saw(t) & (names)) == (names))
 #define isNewest(t) (rightBucket && topTerm == (t))
 
-inline fence() {
-#ifdef WITHOUT_CONDITION
-    put(t, FENCE);
-#else
-    atomic { need(!(here(t) & FENCE)); put(t, FENCE) }
-#endif
-    put(t, OWNER(me));
-#ifdef WITHOUT_OWNER
-    listAndNeed(isNewest(t) && sawAll(t, FENCE))
-#else
-    listAndNeed(isNewest(t) && (saw(t) & (FENCE | OWNERS)) == (FENCE | OWNER(me)))
-#endif
-}
-
 proctype writer(byte me) provided (!abandoned) {
     byte t, k, i, top, topTerm;
     short history;
     if
     :: me == 0 -> atomic { history = body[0]; k = 1 }
     :: else ->
-        /* Any earlier listing may have given the number. */
-        atomic { select (t : 1 .. TERMS - 1); need(stored[t - 1] || stored[TERMS + t - 1]) }
-        fence();
-        atomic { need(top != NONE && (here(top / 2) & BOTH(top % 2))); history = body[top]; top = 0 }
+        atomic { select (t : 1 .. TERMS - 1); need(!taken[t]); taken[t] = 1 }
+#ifndef WITHOUT_BALLOT
+        put(t, 1);
+        put(t, BALLOT & 2);
+        listAndNeed(isNewest(t) && sawAll(t, BALLOT));
+#else
+        listAndNeed(rightBucket);
+#endif
+        atomic {
+            need(top != NONE && isStored(top)); history = body[top]; top = 0;
+            if :: READS -> sealed[t] = 1 :: skip fi
+        }
     fi;
     do
     :: atomic {
-            k < 2 ->
-            history = history | batch(t, k);
-            /* Two writers never give one name different bytes. */
-            assert(body[2 * t + k] == 0);
-            body[2 * t + k] = history;
+            k < ENTRIES && (k == 0 || !sealed[t]);
+#ifndef TRIMS
+            need(k < SEQUEL);
+#endif
+            history = (isFence(k) -> history : history | batch(t, k));
+            body[entry(t, k)] = history;
+            inFlight[t] = !isFence(k);
             /* The two are alike, so their order does not matter. */
-            put(t, SLOT(k))
+            put(t, FIRST(k))
         }
-        put(t, TWIN(k));
-#if defined(BY_HEAD)
-        atomic { need(t + 1 == TERMS || !(here(t + 1) & FENCE)) }
-#elif !defined(WITHOUT_CHECK)
+        put(t, SECOND(k));
+#if defined(WITHOUT_CHECK)
+#elif defined(WITHOUT_SIGHT)
+        listAndNeed(isNewest(t));
+#else
         listAndNeed(isNewest(t) && sawAll(t, BOTH(k)));
 #endif
-        d_step { publish(history); confirmed[t] = history; k++; top = 0 }
-#ifdef TRIMS
-    :: d_step { k > 0 && trimBelow < 2 * t -> trimBelow = 2 * t }
-    :: /* It deposes itself, so as to trim its own slots. */
-        d_step { k > 0 && t + 1 < TERMS -> t++; k = 0 }
-        fence();
-        top = 0
+        d_step {
+            publish(history); confirmed[t] = history; inFlight[t] = 0;
+#if defined(WITHOUT_CUT)
+            trimBelow = (trimBelow < entry(t, k) -> entry(t, k) : trimBelow);
+#elif defined(TRIMS)
+            trimBelow = (isFence(k) && trimBelow < entry(t, k) -> entry(t, k) : trimBelow);
 #endif
+            k++; top = 0
+        }
     od
 }
 
 #ifdef TRIMS
-#define gone(s) (TRIMMED & (BOTH((s) % 2) | MARK((s) % 2) | ((s) % 2 -> FENCE | OWNERS : 0)))
 active proctype trimmer() provided (!abandoned) {
-    byte s;
+    byte e;
     do
     :: atomic {
         trimBelow > 0;
-        select (s : 0 .. trimBelow - 1);
-        d_step { change(REAL, s / 2, stored[s / 2] & ~gone(s)); s = 0 }
+        select (e : 0 .. trimBelow - 1);
+#ifndef WITHOUT_LASTING_FENCES
+        need(!isFence(e % ENTRIES));
+#endif
+        d_step { change(REAL, termOf(e), stored[termOf(e)] & ~(BOTH(e % ENTRIES) | (e % ENTRIES -> 0 : BALLOT))); e = 0 }
     }
     od
 }
 #endif
 
-#ifdef WITHOUT_MARK
-#define SHOWN(k) BOTH(k)
+inline askSequencer() {
+#ifdef WITHOUT_WAIT
+    atomic { need(confirmed[t] && !sealed[t]); history = confirmed[t] }
 #else
-#define SHOWN(k) (BOTH(k) | MARK(k))
+    atomic { need(confirmed[t] && !sealed[t] && !inFlight[t]); history = confirmed[t] }
 #endif
-#define lacksMarked(k) ((saw(t) & MARK(k)) && !(history & batch(t, k)))
+}
 
-/* Each read may be another server's. Only the second kind can show what no sequencer has, so only it precedes the last read. */
+/* A reader's own head, if that is no shorter than the log that it has listed. */
+inline useKnownHead() {
+    select (i : 0 .. ENTRIES * TERMS - 1);
+    history = body[i]; i = 0;
+    need(history && isPrefix(history, longest) && length(history) >= length(body[first]))
+}
+
+/* Each read may be another server's. Only a search can show what nobody has, so only it precedes the last read. */
 proctype reader() provided (!abandoned) {
     byte me = READER, reads, t, i, top, topTerm, first;
     short owed, history;
@@ -136,30 +157,32 @@ proctype reader() provided (!abandoned) {
     :: atomic { reads < READS -> reads++; owed = longest }
         if
         :: /* The sequencer answers. It is asked beside the listing, and the worst order is this one. */
-            atomic { reads == READS; select (t : 0 .. TERMS - 1); history = confirmed[t]; need(history) }
+            atomic { reads == READS; select (t : 0 .. TERMS - 1) }
+            askSequencer();
 #ifndef WITHOUT_READERS_CHECK
-            listAndNeed(isNewest(t) && !lacksMarked(0) && !lacksMarked(1))
-#endif
-        :: /* It is silent, and the newest slot is of the newest term. */
-            listAndNeed(rightBucket && top != NONE && top / 2 == topTerm);
-            atomic { first = top; t = topTerm; need(here(t) & BOTH(first % 2)); history = body[first] }
-            /* The writer may have stored only one of the two. */
-            put(t, SHOWN(first % 2));
-#ifndef WITHOUT_SECOND_LISTING
-            listAndNeed(isNewest(t) && sawAll(t, SHOWN(first % 2)))
-#endif
-        :: /* It is silent, and nothing follows a slot that the reader knows as confirmed. */
-            atomic {
-                reads == READS;
-                select (first : 0 .. 2 * TERMS - 1);
-                t = first / 2;
-                history = body[first];
-                need(history && isPrefix(history, confirmed[t]))
-            }
-            listAndNeed(isNewest(t) && top == first);
-#ifndef WITHOUT_SECOND_LISTING
             listAndNeed(isNewest(t))
 #endif
+        :: /* The log is sealed. */
+            reads == READS;
+            listAndNeed(rightBucket && top != NONE && sealed[termOf(top)]);
+            atomic { first = top; useKnownHead() }
+        :: /* It searches. */
+            listAndNeed(rightBucket && top != NONE);
+            first = top;
+#if defined(WITHOUT_SECOND_LISTING)
+#elif defined(WITHOUT_SAME_SEGMENT)
+            listAndNeed(rightBucket);
+#else
+            listAndNeed(rightBucket && top != NONE && segmentOf(top) == segmentOf(first));
+#endif
+            atomic {
+                if
+                :: topTerm == termOf(first) -> history = body[first]
+                :: /* The witness had that number before the read began. */
+                    length(body[first]) <= length(owed) -> history = body[first]
+                :: reads == READS -> useKnownHead()
+                fi
+            }
         fi;
         d_step {
             /* It is no older than any acknowledgement or answer from before it began. */
@@ -173,9 +196,8 @@ proctype reader() provided (!abandoned) {
 init {
     byte w;
     atomic {
-        stored[0] = FENCE | OWNER(0) | BOTH(0);
-        everPut[0] = (REPEATS -> stored[0] : 0);
-        body[0] = batch(0, 0); confirmed[0] = body[0]; longest = body[0];
+        stored[0] = BOTH(0);
+        body[0] = BASE; confirmed[0] = BASE; longest = BASE;
         for (w : 0 .. WRITERS - 1) { run writer(w) }
         run reader()
     }

@@ -118,7 +118,10 @@ class DamageTest {
                 }
             }
         }
-        assertThat(noticed).contains("uploads parquet", "slots");
+        assertThat(noticed)
+                .as("a twin stands in for each object of a term")
+                .contains("uploads parquet")
+                .noneMatch(kind -> kind.startsWith("terms"));
     }
 
     @Test
@@ -198,6 +201,9 @@ class DamageTest {
 
     private static String kind(Path object) {
         String extension = object.getFileName().toString().replaceFirst("^[^.]*\\.?", "");
+        if (object.toString().contains("/terms/")) {
+            return object.getFileName().toString().contains("slot") ? "terms slot" : "terms fence";
+        }
         return (object.getParent().getFileName() + " " + extension).strip();
     }
 

@@ -3,19 +3,28 @@ package io.tidemark.node;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdInputStream;
+import io.tidemark.core.Envelope;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
+import javax.crypto.Cipher;
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 
-/** Searches every file of a folder store, hidden or not. It knows no format of Tidemark's, and looks into whatever decompresses. */
+/** Searches every file of a folder store, hidden or not. It looks into whatever decompresses, and tries every key of the log on every slot. */
 record StoreAudit(TestCluster cluster, List<String> values) {
     private static final String ZSTD_MAGIC = text(HexFormat.of().parseHex("28b52ffd"));
+    private static final Pattern SLOT = Pattern.compile("-slot-([0-9]+)");
     private static final String AVRO_MAGIC = "Obj\1";
     private static final int AVRO_MARKER_BYTES = 16;
     private static final int MOST_AVRO_HEADER_BYTES = 8;
@@ -29,7 +38,8 @@ record StoreAudit(TestCluster cluster, List<String> values) {
 
     private boolean holdsAValue(Path file) {
         try {
-            return holdsAValue(Files.readAllBytes(file));
+            byte[] bytes = Files.readAllBytes(file);
+            return holdsAValue(bytes) || inSlot(file, bytes);
         } catch (IOException justDeleted) {
             return false;
         }
@@ -38,6 +48,28 @@ record StoreAudit(TestCluster cluster, List<String> values) {
     private boolean holdsAValue(byte[] bytes) {
         String text = text(bytes);
         return values.stream().anyMatch(text::contains) || inZstdFrame(bytes, text) || inAvroBlock(bytes, text);
+    }
+
+    private boolean inSlot(Path file, byte[] bytes) {
+        Matcher slot = SLOT.matcher(file.toString());
+        return slot.find()
+                && cluster.objects(".*fence.*").stream()
+                        .anyMatch(fence -> holdsAValue(decrypted(bytes, Long.parseLong(slot.group(1)), fence)));
+    }
+
+    private static byte[] decrypted(byte[] bytes, long slot, Path fence) {
+        try {
+            Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
+            cipher.init(
+                    Cipher.DECRYPT_MODE,
+                    new SecretKeySpec(Files.readAllBytes(fence), Envelope.HEADER_BYTES, 32, "AES"),
+                    new IvParameterSpec(ByteBuffer.allocate(16).putLong(slot).array()));
+            return cipher.doFinal(bytes, Envelope.HEADER_BYTES, bytes.length - Envelope.HEADER_BYTES);
+        } catch (IllegalArgumentException | IOException noKey) {
+            return new byte[0];
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     private boolean inZstdFrame(byte[] bytes, String text) {

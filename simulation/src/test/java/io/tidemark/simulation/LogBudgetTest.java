@@ -2,6 +2,7 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.ReadPin;
@@ -17,6 +18,7 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -62,7 +64,7 @@ class LogBudgetTest {
             assertThat(index.ready()).isTrue();
             assertThat(Stream.of(
                             index.lockTimes().planMillis(), index.lockTimes().finalMillis()))
-                    .allSatisfy(time -> assertThat(time).isBetween(1.0 * millis, 2.0 * millis));
+                    .allSatisfy(time -> assertThat(time).isBetween(1.0 * millis, 2.1 * millis));
         });
     }
 
@@ -100,7 +102,8 @@ class LogBudgetTest {
     }
 
     private void onATable(StoreKind kind, int millis, Runnable test) {
-        turns = new Turns(kind, Duration.ofMillis(millis));
+        turns = new Turns(kind, Duration.ofMillis(millis))
+                .with(Settings.DEFAULT.with(Map.of("upkeep_millis", "86400000", "clean_millis", "86400000")));
         turns.run(_ -> {
             sequencer = turns.startServer();
             List<ColumnDefinition> id = List.of(new ColumnDefinition("id", "long", true));

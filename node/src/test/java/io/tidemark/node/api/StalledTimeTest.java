@@ -58,12 +58,12 @@ class StalledTimeTest {
     private NodeContext context(SystemScheduler scheduler) {
         ObjectStore store = new ForwardingStore(new MemoryStore()) {
             @Override
-            public boolean putIfAbsent(String location, byte[] bytes) {
-                if (stalling && location.contains("/slots/")) {
+            public void put(String location, byte[] bytes) {
+                if (stalling && location.contains("-slot-")) {
                     stalled.complete(true);
                     scheduler.await(released);
                 }
-                return super.putIfAbsent(location, bytes);
+                super.put(location, bytes);
             }
         };
         return new NodeContext(

@@ -70,7 +70,8 @@ final class TermHistory {
             checkKeyIsNeedless(location, segments.get(folder));
             return;
         } else {
-            String previous = new String(body, KEY_BYTES, body.length - KEY_BYTES, StandardCharsets.UTF_8);
+            String previous = new String(body, KEY_BYTES, body.length - KEY_BYTES, StandardCharsets.UTF_8)
+                    .substring(folder.length());
             segments.putIfAbsent(
                     folder,
                     new Segment(

@@ -27,7 +27,7 @@ final class LossMutations {
                     "witness-first",
                     "A log has a witness before its first slot",
                     "Leave that to the slot's own",
-                    new Edit("TableLog", "nearWitness.note(0);", "")),
+                    new Edit("TableLog", "before.add(() -> nearWitness.note(0));", "")),
             new Mutation(
                     "second-witness",
                     "A separate log store has a witness of its own, which commits wait for",

@@ -277,6 +277,7 @@ final class Mutations {
 
     static final List<Mutation> ALL = Stream.of(
                     TIMELINE,
+                    LogMutations.ALL,
                     TABLES,
                     SettlingMutations.ALL,
                     DeletionMutations.ALL,

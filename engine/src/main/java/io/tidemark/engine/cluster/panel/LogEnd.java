@@ -32,11 +32,13 @@ public final class LogEnd {
     private static final Duration GATHERING_PER_READ = Duration.ofNanos(200_000);
     private static final int MOST_GATHERED = 5;
     private static final Duration LONGEST_VOUCHING = Duration.ofSeconds(1);
+    private static final Duration LONGEST_WAIT_FOR_SLOTS = Duration.ofMillis(200);
 
     private final PanelService service;
     private final Scheduler scheduler;
     private final String tableId;
     private final Timeline timeline;
+    private final ToOthers others = new ToOthers();
     private final BooleanSupplier sequencerIsSilent;
     private final SharedRuns<Boolean> rollCalls;
     private final SharedRuns<Head> renewals;
@@ -58,7 +60,7 @@ public final class LogEnd {
         this.service = service;
         this.scheduler = service.scheduler;
         this.tableId = tableId;
-        this.timeline = new Timeline(log, scheduler, lookout, new ToOthers());
+        this.timeline = new Timeline(log, scheduler, lookout, others);
         this.rollCalls = new SharedRuns<>(scheduler, this::gather, this::callRoll);
         this.renewals = new SharedRuns<>(scheduler, this::latest);
     }
@@ -90,8 +92,15 @@ public final class LogEnd {
         return timeline.known();
     }
 
-    /** Catches up with an instant that the sequencer has published. */
+    /** Catches up with an instant that the sequencer has published, with no request to the store if that still has the slots. */
     public void reach(long instant) {
+        Head from = timeline.known();
+        if (from.byTerms() && from.state().instant() < instant && !service.storeIsNear) {
+            CompletableFuture<Optional<Vouch>> word = others.askSequencer(from);
+            if (scheduler.awaitDone(word, LONGEST_WAIT_FOR_SLOTS)) {
+                scheduler.await(word).ifPresent(vouch -> timeline.extend(from, vouch.batches()));
+            }
+        }
         if (timeline.known().state().instant() < instant) {
             timeline.promise(instant);
             latest();

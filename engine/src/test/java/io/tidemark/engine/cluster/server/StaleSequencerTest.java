@@ -198,12 +198,11 @@ class StaleSequencerTest {
     private NodeContext context() {
         ObjectStore slow = new ForwardingStore(store) {
             @Override
-            public boolean putIfAbsent(String location, byte[] bytes) {
-                boolean won = super.putIfAbsent(location, bytes);
-                if (location.contains("/slots/") && slowLogReply.get()) {
+            public void put(String location, byte[] bytes) {
+                super.put(location, bytes);
+                if (location.contains("-slot-") && slowLogReply.get()) {
                     scheduler.await(fileInspected);
                 }
-                return won;
             }
 
             @Override

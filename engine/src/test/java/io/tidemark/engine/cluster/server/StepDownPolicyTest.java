@@ -78,10 +78,15 @@ class StepDownPolicyTest {
             if (full && kind != RequestKind.READ) {
                 throw ErrorCode.UNAVAILABLE.error("No space left");
             }
-            if (kind == RequestKind.PUT_IF_ABSENT) {
+            return request.get();
+        }
+
+        @Override
+        public void put(String location, byte[] bytes) {
+            if (location.startsWith("log/")) {
                 scheduler.sleep(losesNextLogPut.getAndSet(false) ? Duration.ofDays(1) : logPutTime);
             }
-            return request.get();
+            super.put(location, bytes);
         }
     }
 

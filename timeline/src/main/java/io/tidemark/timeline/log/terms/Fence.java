@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * What begins a segment. A trim overwrites it, and so destroys the key: a put that lands later brings no erased value back.
  *
  * <pre>
- * fence = envelope("TMFN", 1, key:32 utf8(name of the previous fence)?)
+ * fence = envelope("TMFN", 1, key:32 utf8(its segment's folder) utf8(name of the previous fence)?)
  * slot  = envelope("TMSL", 1, AES-CTR(key, counter = slot:i64be 0:i64, batch))
  * </pre>
  *
@@ -45,17 +45,20 @@ record Fence(Segment segment, SecretKeySpec key, @Nullable Segment previous) {
         }
         byte[] key = new byte[KEY_BYTES];
         body.get(key);
-        Segment previous = body.hasRemaining()
-                ? Segment.parse(StandardCharsets.UTF_8.decode(body).toString())
-                        .map(Segment.Name::segment)
-                        .filter(named -> named.folder().compareTo(segment.folder()) > 0)
-                        .orElseThrow(() -> new DamagedObjectException(location, "it names no earlier fence"))
-                : null;
+        String names = StandardCharsets.UTF_8.decode(body).toString();
+        if (!names.startsWith(segment.folder())) {
+            throw new DamagedObjectException(location, "it is another segment's");
+        }
+        Segment previous = Segment.parse(names.substring(segment.folder().length()))
+                .map(Segment.Name::segment)
+                .orElse(null);
         return new Fence(segment, new SecretKeySpec(key, "AES"), previous);
     }
 
     byte[] encode() {
-        byte[] name = (previous == null ? "" : previous.fence().first()).getBytes(StandardCharsets.UTF_8);
+        byte[] name = (segment.folder()
+                        + (previous == null ? "" : previous.fence().first()))
+                .getBytes(StandardCharsets.UTF_8);
         return FENCE.seal(
                 KEY_BYTES + name.length, body -> body.put(key.getEncoded()).put(name));
     }

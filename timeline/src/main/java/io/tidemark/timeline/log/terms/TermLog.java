@@ -127,8 +127,7 @@ public final class TermLog {
                 .map(ObjectInfo::location)
                 .filter(location -> slotAt(location).isPresent())
                 .toList());
-        // The next trim goes by the first name.
-        segment.fence().both().reversed().forEach(name -> put(name, Fence.blank()));
+        segment.fence().both().forEach(name -> put(name, Fence.blank()));
     }
 
     /** A listing of the right bucket, which shows where the log ends. */
@@ -207,10 +206,11 @@ public final class TermLog {
     private @Nullable Fence readFence(Segment segment, Top top) {
         Pair names = segment.fence();
         boolean onlySecond = top.names().contains(names.second()) && !top.shows(names);
-        return read(
-                        onlySecond ? names.both().reversed() : names.both(),
-                        (bytes, location) -> Optional.ofNullable(Fence.decode(segment, bytes, location)))
-                .orElse(null);
+        List<String> inOrder = onlySecond ? names.both().reversed() : names.both();
+        BiFunction<byte[], String, Optional<Fence>> decode =
+                (bytes, location) -> Optional.ofNullable(Fence.decode(segment, bytes, location));
+        // It is trimmed only if neither name has the key.
+        return read(inOrder, decode).or(() -> read(inOrder.reversed(), decode)).orElse(null);
     }
 
     /** From the first of two names that is sound. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ public final class TermWriter implements SlotWriter {
     private static final int NAMES_TO_CONFIRM = 6;
 
     /** A store that is slow for all requests would only get more of them. */
-    private static final int LISTINGS_UNTIL_OVERDUE = 3;
+    private static final int REQUESTS_UNTIL_OVERDUE = 2;
 
     private final TableLog table;
     private final TermLog log;
@@ -37,6 +38,7 @@ public final class TermWriter implements SlotWriter {
     private final Insistence insistence;
     private final List<WitnessWriter> witnesses;
     private volatile Term term;
+    private volatile Duration putTime = Duration.ZERO;
     private long segments;
     private @Nullable Fence fence;
     private volatile @Nullable Long confirmedNanos;
@@ -174,10 +176,16 @@ public final class TermWriter implements SlotWriter {
     }
 
     private void put(Pair names, byte[] bytes) {
+        Duration limit = overdueFor(bytes);
+        AtomicBoolean answered = new AtomicBoolean();
         inBoth(
                 names,
-                name -> insistence.firstAnswer(overdueFor(bytes), () -> {
+                name -> insistence.firstAnswer(limit, () -> {
+                    long startNanos = scheduler.nanoTime();
                     log.put(name, bytes);
+                    if (!answered.getAndSet(true)) {
+                        putTime = scheduler.since(startNanos);
+                    }
                     return Optional.of(true);
                 }));
     }
@@ -209,7 +217,7 @@ public final class TermWriter implements SlotWriter {
     }
 
     private Duration overdueFor(byte[] bytes) {
-        return Collections.max(
-                List.of(Insistence.overdueFor(bytes), reader.listingTime().multipliedBy(LISTINGS_UNTIL_OVERDUE)));
+        Duration usual = Collections.max(List.of(putTime, reader.listingTime()));
+        return Collections.max(List.of(Insistence.overdueFor(bytes), usual.multipliedBy(REQUESTS_UNTIL_OVERDUE)));
     }
 }
