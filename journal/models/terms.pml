@@ -83,19 +83,21 @@ proctype writer(byte me) provided (!abandoned) {
         listAndNeed(rightBucket);
 #endif
         atomic {
-            need(top != NONE && isStored(top)); history = body[top]; top = 0;
+            need(top != NONE && isStored(top)); history = body[top]; top = 0; topTerm = 0;
             if :: READS -> sealed[t] = 1 :: skip fi
         }
     fi;
     do
     :: atomic {
             k < ENTRIES && (k == 0 || !sealed[t]);
-#ifndef TRIMS
+#if defined(ONE_SLOT)
+            need(k < 2);
+#elif !defined(TRIMS)
             need(k < SEQUEL);
 #endif
             history = (isFence(k) -> history : history | batch(t, k));
             body[entry(t, k)] = history;
-            inFlight[t] = !isFence(k);
+            inFlight[t] = READS && !isFence(k);
             /* The two are alike, so their order does not matter. */
             put(t, FIRST(k))
         }
@@ -113,7 +115,7 @@ proctype writer(byte me) provided (!abandoned) {
 #elif defined(TRIMS)
             trimBelow = (isFence(k) && trimBelow < entry(t, k) -> entry(t, k) : trimBelow);
 #endif
-            k++; top = 0
+            k++; top = 0; topTerm = 0
         }
     od
 }
@@ -136,17 +138,19 @@ active proctype trimmer() provided (!abandoned) {
 
 inline askSequencer() {
 #ifdef WITHOUT_WAIT
-    atomic { need(confirmed[t] && !sealed[t]); history = confirmed[t] }
+    need(confirmed[t] && !sealed[t]); history = confirmed[t]
 #else
-    atomic { need(confirmed[t] && !sealed[t] && !inFlight[t]); history = confirmed[t] }
+    need(confirmed[t] && !sealed[t] && !inFlight[t]); history = confirmed[t]
 #endif
 }
 
-/* A reader's own head, if that is no shorter than the log that it has listed. */
+/* A reader's own head, if that is no shorter than the log that it has listed. The worst is the shortest. */
 inline useKnownHead() {
-    select (i : 0 .. ENTRIES * TERMS - 1);
-    history = body[i]; i = 0;
-    need(history && isPrefix(history, longest) && length(history) >= length(body[first]))
+    need(length(longest) >= length(body[first]));
+    d_step {
+        for (n : 0 .. 3 * TERMS) { history = history | (length(history) < length(body[first]) -> longest & (1 << n) : 0) }
+        skip
+    }
 }
 
 /* Each read may be another server's. Only a search can show what nobody has, so only it precedes the last read. */
@@ -157,8 +161,7 @@ proctype reader() provided (!abandoned) {
     :: atomic { reads < READS -> reads++; owed = longest }
         if
         :: /* The sequencer answers. It is asked beside the listing, and the worst order is this one. */
-            atomic { reads == READS; select (t : 0 .. TERMS - 1) }
-            askSequencer();
+            atomic { reads == READS; select (t : 0 .. TERMS - 1); askSequencer() }
 #ifndef WITHOUT_READERS_CHECK
             listAndNeed(isNewest(t))
 #endif
@@ -168,7 +171,7 @@ proctype reader() provided (!abandoned) {
             atomic { first = top; useKnownHead() }
         :: /* It searches. */
             listAndNeed(rightBucket && top != NONE);
-            first = top;
+            d_step { first = top; top = 0; topTerm = 0 }
 #if defined(WITHOUT_SECOND_LISTING)
 #elif defined(WITHOUT_SAME_SEGMENT)
             listAndNeed(rightBucket);

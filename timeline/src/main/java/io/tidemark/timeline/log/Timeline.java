@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -67,7 +68,7 @@ public final class Timeline {
     private final View view = new View();
     private final TermReader terms;
     private final NumberedReader numbered;
-    private volatile @Nullable Sequencer own;
+    private final AtomicReference<@Nullable Sequencer> own = new AtomicReference<>();
     private final Signal advances = new Signal();
     private volatile Head head = Head.START;
     private @Nullable CompletableFuture<Head> nextConfirmation;
@@ -209,12 +210,13 @@ public final class Timeline {
     }
 
     void sequencedBy(Sequencer sequencer) {
-        own = sequencer;
+        own.set(sequencer);
+        sequencer.ended().thenRun(() -> own.compareAndSet(sequencer, null));
     }
 
     /** The word of this server's sequencer, with no batches. Empty if it has none. */
     public CompletableFuture<Optional<Vouch>> vouch() {
-        return own instanceof Sequencer sequencer
+        return own.get() instanceof Sequencer sequencer
                 ? sequencer.vouch()
                 : CompletableFuture.completedFuture(Optional.empty());
     }
@@ -334,9 +336,7 @@ public final class Timeline {
 
         @Override
         public CompletableFuture<Optional<Vouch>> askSequencer(Head from, boolean evenIfRemote) {
-            boolean here =
-                    own instanceof Sequencer sequencer && !sequencer.ended().isDone();
-            return here || !evenIfRemote ? vouch() : herald.askSequencer(from);
+            return own.get() != null || !evenIfRemote ? vouch() : herald.askSequencer(from);
         }
 
         @Override
