@@ -23,8 +23,10 @@
 #define BOTH(k) (FIRST(k) | SECOND(k))
 
 #if READS && !defined(WITHOUT_ASSUMPTION)
-/* A store keeps at least one record of what it has acknowledged, and a reader may show a slot whose twin is still on its way. */
-#define mayLose(g, b) (stored[g] & (1 << ((b) ^ 1)))
+/* A reader may show a slot whose twin is still on its way. That one copy must last until the twin can be listed. */
+#define twinOf(b) (1 << ((b) ^ 1))
+#define showsTwin(actor, g, b) (!listing[actor] || (shown[(actor) * GROUPS + (g)] & twinOf(b)))
+#define mayLose(g, b) ((stored[g] & twinOf(b)) && showsTwin(1, g, b) && showsTwin(READER, g, b))
 #endif
 #include "store.pml"
 

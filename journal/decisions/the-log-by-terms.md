@@ -1,0 +1,72 @@
+# The log by terms
+
+[The plan](the-next-log.md) had a model and no code. This is what was built, and where it differs. docs/architecture.md has the protocol.
+
+## The problem
+
+Rival sequencers put the same name. So a slot took four round trips on MinIO, one stalled put could stop a table for 30 s, and a fresh read took two or three.
+The roofline is two round trips for a slot, since a writer must look after it has written, and one for a read. AWS had one for a slot, with a condition that locks names elsewhere.
+
+## What a second reading of the plan changed
+
+| The plan | Built | Why |
+| --- | --- | --- |
+| A conditional fence, and a name with the owner's token | A ballot whose name has the token | Then no two writers ever share a name, and the token orders rivals. The condition was only there for shared names. |
+| A reader that cannot reach the sequencer puts two marks | The sequencer answers once its slot in flight is confirmed | Marks made reads write, so they would fail on a full store, and every tool that opens a log would leave some. The price: a read that meets a commit in flight waits for up to one more round trip. |
+| Reads wait between a fence and the first slot | They go on if they know the last slot, or it has a witness | A successor that died there would have stopped all reads until the next takeover. The plan's counterexample needed trims with no lasting name, which segments now have. |
+| A trim begins a term | It begins a segment of the same term | A new term needs a ballot and a listing, since a rival may lie between the two. No rival can lie between two segments. |
+| The first slot names its parent | A fence does | A name then tells where the log ends, so a resting table needs no slot. It costs a takeover one round trip. |
+| Slots stay conditional, for the stubs of late puts | Slots are plain puts, and encrypted | See below. |
+| One folder for a term | Every counter is cut into two folders | A listing on a disk, or on MinIO's, reads a folder whole, and fences are never deleted. |
+| The origin comes with the first term | Slot 1 keeps its old name | Servers at two levels must meet at one name when one gives a creation up and the other commits it. It also makes a new log an old one that was sealed at slot 1, so there is one way in. |
+
+We first put the first slot beside its fence, to save a round trip. A swapped bucket could then leave a slot with no key on top of the real log, for good. So a fence is listed before any slot follows it.
+That also means that every segment with a slot is part of the history, so a trim only follows the fences back, and needs no long listing.
+
+### Late puts
+
+| Option | Verdict |
+| --- | --- |
+| Stubs where a put got no answer, as before | Two windows stay: a try that the SDK repeated unseen, and a server that dies before its mark. Slots stay conditional, so MinIO locks them, and a purge waits for the lock. |
+| A stub for every slot | Two more puts for each commit, and the locks stay. |
+| **A key for each segment, which the trim overwrites** | Chosen. It needs no clock and no record of open puts. Only the fence is conditional, and its name stays taken. |
+
+The key is no secret from anyone who can read the store. A late slot lies there as noise until the next thorough trim.
+The price is that a slot cannot be read without its fence, and that one kind of object is now overwritten. Tests that search a store for a value try every key on every slot.
+
+### What stayed
+
+The witness and the servers' notes stay, since two lost objects fork the model. The witness is now written after the acknowledgement on a folder too, where the twin has taken its place as the second record.
+A follower gets new slots from the sequencer, so following a busy table costs no request to the store.
+
+## The model
+
+`journal/models/terms.pml` is the built protocol. The plan's is in ac2cbfeb. A term there has up to three slots, in two segments.
+
+MODEL
+
+The model's store may lose an object only while its twin is there, if anyone reads. Without that it breaks: a reader shows a slot whose twin is still on its way, the writer dies, and the one copy is lost.
+The numbered log had the same gap, and it is among the assumptions. The plan closed it by having readers write.
+
+Our first run of the new model broke in every case. The judge was at fault: it took the slot before the first term for the newest.
+
+## What keeps each property of a deleted guard
+
+| Guard, still used by the numbered log | Property | Mutation | Test |
+| --- | --- | --- | --- |
+| Put-if-absent of a slot | One history | `later-term`, `ballot-first`, `dead-slot` | `TermsTest.aDeposedSequencerAcknowledgesNothing…`, `aSuccessorKeeps…` |
+| Boundaries, claims of copies | A trim lets no deposed sequencer in, and hides nothing from a reader | `later-term`, `torn-listing`, `segment-kept` | `LogReportsTest.report13…`, `TermsTest.aListingBeside…` |
+| Copies | One lost or rotten slot does no harm | `twin-read` | `TermsTest.anyOneObject…` |
+| Drafts, holes, `LockedNames` | A stalled put holds nothing up | None, since it is speed | `StalledPutTest` |
+| The claim and the read-back | Nothing is acknowledged in, or read from, a blank bucket | `slot-listed`, `origin-listed` | `BlankStoreTest`, for both logs |
+| `RightOfWay` | A sequencer that never rests can be deposed | None | `SuccessionTest`, for both logs |
+| The look after a gap | A lost successor is noticed | `lost-term` | `TermsTest.aDeposedSequencerNeither…` |
+| The look for a copy | Reads do not go back | `second-listing`, `vouched-in-flight`, `vouched-term` | `TermsTest.aRead…`, `PanelTest` |
+| `LatePuts`, deleted with `late-put-marked` and `lost-puts-marked` | No erased value comes back | `key-destroyed`, `key-put-once` | `StalledPutTest.aSlotThatLands…`, `TermsTest.aLateCopy…` |
+
+## The upgrade
+
+The slot that brings a table to level 6, or the first after that, is the seal. Its token begins with `~`, so checkpoints carry that too and no record was added. It is won as any numbered slot, so no old writer passes it, and 0.5.0 refuses its level.
+The origin is stored before it. Otherwise a successor would have to write the origin, into a bucket that it cannot tell from a blank one. `TermsTest.aNumberedLogGoesOn…` stops the sealing server after each request.
+
+All else that the numbered log needs is the package `log.numbered`, `LockedNames` in the store, and the lines that name them.
