@@ -78,6 +78,9 @@ class StepDownPolicyTest {
             if (full && kind != RequestKind.READ) {
                 throw ErrorCode.UNAVAILABLE.error("No space left");
             }
+            if (kind == RequestKind.PUT_IF_ABSENT) {
+                scheduler.sleep(logPutTime);
+            }
             return request.get();
         }
 

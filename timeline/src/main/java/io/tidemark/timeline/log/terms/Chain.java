@@ -41,7 +41,7 @@ public final class Chain {
 
     String locationOf(long slot) {
         return log.locationOf(
-                fenceOf(slot).map(fence -> fence.segment().slot(slot).first()).orElse("*-slot-" + slot + ".a"));
+                fenceOf(slot).map(fence -> fence.segment().slot(slot).first()).orElse(""));
     }
 
     private Optional<Fence> fenceOf(long slot) {

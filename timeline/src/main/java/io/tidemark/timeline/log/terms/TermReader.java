@@ -313,6 +313,9 @@ public final class TermReader implements SlotReader {
     /** The head at the end of a listing. Null if it is too much for an overtaking search. */
     private @Nullable Head read(Head from, Top top, boolean overtaking) {
         Chain chain = log.chain(top, from.slot() + 1);
+        if (chain.start() > from.slot() + 1) {
+            throw new MissingObjectException(checkpoints.checkpoint(chain.start() - 1));
+        }
         Head reached = from;
         while (reached.slot() < top.end()) {
             List<Long> slots = LongStream.rangeClosed(reached.slot() + 1, top.end())
