@@ -11,6 +11,7 @@ import subprocess
 
 from kit import patient_ids
 from rig import CONTROL, attempt, run
+from rig.log import give_up_after, last_slot, lose, slots_after
 from rig.nodes import LAUNCHER
 
 
@@ -20,8 +21,7 @@ def case(site):
     for row in 1, 2, 3:
         node.write("t", {"id": [row]})
     table = node.call("GET", "/v1/tables/t")["id"]
-    slots, checkpoints = (site.store / "log" / table / name for name in ("slots", "checkpoints"))
-    last = max(slots.iterdir())
+    checkpoints, last = site.store / "log" / table / "checkpoints", last_slot(site.store, table)
     if not CONTROL:
         assert not checkpoints.exists()
         checkpoints.touch()
@@ -30,14 +30,11 @@ def case(site):
     node.kill()
     if not CONTROL:
         checkpoints.unlink()
-    later = sorted(slot for slot in slots.iterdir() if slot > last)
-    for slot in later[:1]:
-        slot.unlink()
+    lose(site.store, table, slots_after(site.store, table, last)[:1])
     got = attempt(lambda: patient_ids(node.start()))
     if got != [1, 2, 3]:
         node.stop()
-        for slot in later[1:]:
-            slot.unlink()
+        give_up_after(site.store, table, last)
         shutil.rmtree(site.store / "witness" / table)
         subprocess.run([LAUNCHER, "restored", site.store], check=True, capture_output=True)
         print("repair:", attempt(lambda: node.start().insist("POST", "/v1/tables/t/repair", {})))

@@ -7,8 +7,8 @@ import time
 
 import boto3
 
-import kit
 from rig import CONTROL, attempt, run
+from rig.gateway import forward, serve
 from rig.s3 import SECRET, USER, Minio, variables
 
 REFUSAL = b"<Error><Code>MissingContentMD5</Code><Message>Content-MD5 is missing</Message></Error>"
@@ -22,12 +22,12 @@ def case(site):
     def gateway(request, body):
         if not CONTROL and request.command == "POST" and "?delete" in request.path and "Content-MD5" not in request.headers:
             return 400, {"Content-Type": "application/xml"}, REFUSAL
-        return kit.forward(minio.port, request, body)
+        return forward(minio.port, request, body)
 
     def data_files():
         return {one["Key"] for one in s3.list_objects_v2(Bucket="bucket")["Contents"] if one["Key"].endswith(".parquet")}
 
-    node = site.node(s3=variables(kit.serve(gateway)))
+    node = site.node(s3=variables(serve(gateway)))
     node.create("t", {"id": "long"})
     for row in 1, 2, 3:
         node.write("t", {"id": [row]})

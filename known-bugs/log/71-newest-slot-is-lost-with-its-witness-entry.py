@@ -8,7 +8,7 @@ from rig import CONTROL, attempt, run
 
 def case(site):
     def objects():
-        folders = [site.store / "log" / table / "slots", *([] if CONTROL else [site.store / "witness" / table])]
+        folders = [site.store / "log" / table / "terms", *([] if CONTROL else [site.store / "witness" / table])]
         return {path for folder in folders for path in folder.rglob("*") if path.is_file()}
 
     node = site.node(role="server")

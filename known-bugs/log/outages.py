@@ -15,8 +15,8 @@ class Store:
     def relay(self, data):
         if self.away.is_set():
             raise ConnectionResetError
-        if data.startswith(b"PUT ") and b"/boundaries/" in (path := data.split()[1]):
-            self.rested.add(path.split(b"/")[-3])
+        if data.startswith(b"PUT ") and b"-seal-" in (path := data.split()[1]):
+            self.rested.add(path.partition(b"/terms/")[0])
         yield data
 
 

@@ -1,5 +1,7 @@
-"""On MinIO, a stopping sequencer is lost (frozen and cut off) when only a part of the fence that hands over has reached the store.
+"""On MinIO, a stopping sequencer is lost (frozen and cut off) when only a part of the slot that hands over has reached the store.
 Two servers. --control: it is lost one segment earlier. The other server's link to the store is never touched."""
+
+# Fixed.
 
 import re
 import signal
@@ -8,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from rig import CONTROL, run
+from rig.log import SLOT
 from rig.s3 import Minio
 
 SEGMENT_BYTES = 1448
@@ -15,7 +18,7 @@ SEGMENT_BYTES = 1448
 
 def case(site):
     def relay(data):
-        if re.match(rb"PUT \S*/slots/", data) and armed and armed.pop():
+        if re.match(rb"PUT \S*" + SLOT.encode(), data) and armed and armed.pop():
             first.process.send_signal(signal.SIGSTOP)
             yield b"" if CONTROL else data[: min(SEGMENT_BYTES, max(len(data) - 1, data.index(b"\r\n\r\n") + 4))]
             lost.set()

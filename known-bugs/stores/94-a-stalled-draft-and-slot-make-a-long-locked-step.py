@@ -1,6 +1,9 @@
-"""On MinIO, the draft and then the slot of a build's plan stall, and that locked step takes over a second. --control stalls only the slot."""
+"""On MinIO, two puts of the slot of a build's plan stall, and that locked step takes over a second. --control stalls only one."""
+
+# Fixed.
 
 from rig import CONTROL, run
+from rig.log import SLOT
 from rig.s3 import Minio
 from stalls import Stalls, fill
 
@@ -10,9 +13,9 @@ def case(site):
     node = site.node(s3=Minio(site).through(stalls))
     for table in "abc":
         fill(node, table)
-        stalls.folders = ["slots/"] if CONTROL else ["drafts/", "slots/"]
+        stalls.names = [SLOT] if CONTROL else [SLOT, SLOT]
         steps.append(round(node.index(table, "id", "id")["lock_ms"]["plan"]))
-        assert not stalls.folders
+        assert not stalls.names
     return max(steps) < 1000, f"expected each locked step under 1000 ms, got {steps}"
 
 

@@ -3,7 +3,10 @@
 With --control it stalls 200 bytes before its end.
 """
 
+# Fixed.
+
 from rig import CONTROL, attempt, run
+from rig.log import SLOT
 from rig.s3 import Minio
 from stalls import Stalls, fill
 
@@ -13,8 +16,9 @@ def case(site):
     node = site.node(s3=Minio(site).through(stalls))
     fill(node)
     part = node.part("t", {"id": [10]})
-    stalls.folders = ["slots/"]
+    stalls.names = [SLOT]
     node.commit("t", parts=[part])
+    assert not stalls.names
     got = attempt(lambda: node.call("POST", "/v1/tables/t/clean", {"purge": True, "retain_seconds": 0}, headers=node.seen("t"), timeout=75))
     return not isinstance(got, str), f"expected the purge to end within 75 s, got {got}"
 

@@ -1,12 +1,15 @@
-"""On MinIO, the put of a draft stalls. Three seconds later the sequencer is lost in the put of a slot, which stops the table for 30 s.
+"""On MinIO, the put of a slot stalls. Three seconds later the sequencer is lost in the put of another, which stops the table for 30 s.
 
---control leaves the draft alone.
+--control leaves the first alone.
 """
+
+# Fixed.
 
 import signal
 import time
 
 from rig import CONTROL, run
+from rig.log import SLOT
 from rig.s3 import Minio
 from stalls import Stalls, fill
 
@@ -17,13 +20,13 @@ def case(site):
     fill(first)
     other = site.node(s3=minio.direct())
     assert other.call("GET", "/v1/tables/t")["sequencer"] == first.url
-    stalls.folders = [] if CONTROL else ["drafts/"]
+    stalls.names = [] if CONTROL else [SLOT]
     first.write("t", {"id": [5]})
     time.sleep(3)
     commit = {"request_id": "6", "parts": [first.part("t", {"id": [6]})]}
-    stalls.folders, stalls.at_each = ["slots/"], lambda: first.process.send_signal(signal.SIGSTOP)
+    stalls.names, stalls.at_each = [SLOT], lambda: first.process.send_signal(signal.SIGSTOP)
     first.status("POST", "/v1/tables/t/commits", commit, timeout=2)
-    assert not stalls.folders
+    assert not stalls.names
     start = time.monotonic()
     other.write("t", {"id": [7]})
     took = time.monotonic() - start

@@ -12,6 +12,7 @@ import time
 
 import pyarrow as pa
 from rig import CONTROL, run
+from rig.log import SLOT
 from rig.s3 import Minio
 
 PERSON, ZSTD = "aaron.erased@example.com", b"\x28\xb5\x2f\xfd"
@@ -19,7 +20,8 @@ PERSON, ZSTD = "aaron.erased@example.com", b"\x28\xb5\x2f\xfd"
 
 def case(site):
     def relay(data):
-        if re.match(rb"PUT \S*/slots/", data) and armed and armed.pop():
+        if re.match(rb"PUT \S*" + SLOT.encode(), data) and armed and armed.pop():
+            late.append(data.split()[1].decode().removeprefix("/bucket/"))
             released.wait()
             yield data
             threading.Event().wait()
@@ -36,7 +38,7 @@ def case(site):
             data += pa.CompressedInputStream(pa.BufferReader(data[data.find(ZSTD) : -4]), "zstd").read()
         return PERSON.encode() in data
 
-    minio, armed, released = Minio(site), [], threading.Event()
+    minio, armed, late, released = Minio(site), [], [], threading.Event()
     first = site.node(s3=minio.through(relay))
     first.create("t", {"email": "string"}, key=["email"])
     first.index("t", "email", "email", layout="sorted")
@@ -54,6 +56,11 @@ def case(site):
     release()
     log = minio.client.list_objects_v2(Bucket="bucket", Prefix="tidemark/log/")["Contents"]
     holders = [entry["Key"] for entry in log if holds_the_key(entry["Key"])]
+    # A slot is encrypted, so it holds the key for as long as the fence of its folder has more than its envelope.
+    fences = [entry for entry in log if entry["Key"].startswith(late[0].rsplit("/", 2)[0] + "/0-fence.")]
+    assert fences
+    if any(entry["Key"] == late[0] for entry in log) and any(fence["Size"] > 9 for fence in fences):
+        holders.append(late[0])
     return not holders, f"expected the erased key to stay gone, and {holders} hold it"
 
 

@@ -5,14 +5,14 @@ import threading
 
 
 class Stalls:
-    """A relay for `Minio.through`. The next put into each of `folders`, in turn, stops for good some bytes before its end."""
+    """A relay for `Minio.through`. The next put of a name that matches each of `names`, in turn, stops for good some bytes before its end."""
 
     def __init__(self, short_by=200):
-        self.folders, self.short_by, self.at_each = [], short_by, lambda: None
+        self.names, self.short_by, self.at_each = [], short_by, lambda: None
 
     def __call__(self, data):
-        if self.folders and re.match(rb"PUT \S*/" + self.folders[0].encode(), data):
-            self.folders.pop(0)
+        if self.names and re.match(rb"PUT \S*" + self.names[0].encode(), data):
+            self.names.pop(0)
             self.at_each()
             yield data[: max(len(data) - self.short_by, data.index(b"\r\n\r\n") + 4)]
             threading.Event().wait()
