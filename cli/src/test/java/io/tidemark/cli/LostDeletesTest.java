@@ -301,12 +301,13 @@ class LostDeletesTest {
         site.shell.ok("compact t");
         Path vector = Site.eventually().ignoreExceptions().until(() -> newest(".vectors"), Files::exists);
         Path slots = store.resolve(
-                "log/" + site.client.get("/v1/tables/t").path("id").asText() + "/slots");
+                "log/" + site.client.get("/v1/tables/t").path("id").asText() + "/terms");
         List<Path> earlier = entriesOf(slots);
         site.shell.ok("delete t --key 2");
         site.shell.ok("compact t");
         Site.eventually().until(() -> !Files.exists(vector));
         site.close();
+        assertThat(earlier).isNotEmpty();
         for (Path object : entriesOf(slots)) {
             if (!earlier.contains(object)) {
                 Files.delete(object);
