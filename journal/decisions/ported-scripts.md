@@ -37,3 +37,22 @@ The other changed scripts got only the line `# Fixed.`.
 ## What was run for this
 
 `history/08`, `log/02`, `03`, `journey/82` and `92` passed. So did the controls of the last four, and of `caveats/06`, `30`, `33`, `37`, `38`, `clouds/06`, `core/11`, `operator/09`, `18`, `outside/03`, `stores/13`, `15` and `19`. The other controls were not run here.
+
+## For the log's names by term
+
+These name the log's objects. `rig/log.py` now knows those names, and loses a slot under both of them. Whoever ported them had not written the log, but nobody has compared the ports with their originals yet.
+
+| Scripts | What changed |
+| --- | --- |
+| `caveats/10`, `38`, `log/04`, `71`, `leads/03`, `operator/10`, `known-01` | Only the names. The last two use our rig. A script now fails to set its case up if it finds no slot to lose. |
+| `tables/06`, and the second half of `caveats/38` | Giving up slots also deletes the folders that begin after them. |
+| `clouds/02` | The right bucket comes back at the next listing too, since that has taken the place of the look for the claim. |
+| `outside/07` | The gateway's 404 meets the listings of the log, where it met the looks for a boundary. It asserts that one was met. |
+| `services/07` | A log must be listed now. So the proxy holds each listing that could step over deleted slots: one of more than 12 names, or from a name on. |
+| `seeds/01` | A slot's second name stands for its copy. A third server shows the commit while the sequencer is paused, and the trim, which was optional, always runs. |
+| `stores/70`, `93` to `96` | They stall a slot's puts, where they stalled drafts and copies. All five now pass. |
+| `stores/97` | A slot is encrypted, so its search for the key would find nothing. It also fails if the late slot lies beside a fence that still has its key. |
+| `log/02`, `03` | A table is seen to rest by its seal, where it was by its boundary. |
+
+Each of these was run once and passed, apart from `log/71`, which is an assumption and still shows. Their controls were not run.
+`stress/02`, `log/06`, `log/10` and `services/08` passed unchanged.
