@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.TableDefinition;
+import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.ReadPin;
 import io.tidemark.format.run.Layout;
@@ -41,9 +42,12 @@ class LogBudgetTest {
     void aSlotTakesTwoRoundTrips(StoreKind kind, int millis) {
         onATable(kind, millis, () -> {
             for (int quietSeconds : List.of(0, 0, 3)) {
+                long pin = execute(new ReadPin.Take());
                 turns.user().sleep(Duration.ofSeconds(quietSeconds));
 
-                assertThat(turns.count(this::record).assertAtMost(2).requests())
+                assertThat(turns.count(() -> execute(new ReadPin.End(pin)))
+                                .assertAtMost(2)
+                                .requests())
                         .filteredOn(request -> request.sender().equals("server-0")
                                 && request.subject().contains("/terms/"))
                         .hasSize(3);
@@ -91,10 +95,16 @@ class LogBudgetTest {
         });
     }
 
-    /** A pin is a record with no request before it, and its id is its instant. */
+    /** The records of a pin need no request before them. Its id is its instant. */
     private long record() {
+        long pin = execute(new ReadPin.Take());
+        execute(new ReadPin.End(pin));
+        return pin + 1;
+    }
+
+    private long execute(Command command) {
         TableState known = sequencer.server().knownTables().getFirst();
-        return turns.on(sequencer.context(), () -> sequencer.server().execute(known, new ReadPin.Take()));
+        return turns.on(sequencer.context(), () -> sequencer.server().execute(known, command));
     }
 
     private TableState read(Node node) {

@@ -88,7 +88,7 @@ final class LossMutations {
                             "After a gap, the sequencer checks that no checkpoint has passed its slot",
                             "Lose no fence, and don't look behind the slot; go by the boundaries alone",
                             new Edit("NumberedWriter", "log.latestCheckpointSlot() < slot", "true"))
-                    .after(NO_LOOK_BEHIND_THE_SLOT, new Edit("Losses", ", this::loseFence", "")),
+                    .after(NO_LOOK_BEHIND_THE_SLOT, new Edit("Losses", "this::loseFence", "this::losePage")),
             new Mutation(
                     "lost-fence",
                     "After a gap, the sequencer checks that the log had not reached its slot",

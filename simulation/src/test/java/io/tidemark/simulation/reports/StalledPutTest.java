@@ -92,7 +92,7 @@ class StalledPutTest {
 
             String segment = late.replaceFirst("[^/]*/[^/]*$", "");
             assertThat(story.client.store().list(segment, 9))
-                    .filteredOn(found -> !found.location().equals(late))
+                    .filteredOn(found -> !found.location().contains("-slot-"))
                     .extracting(ObjectInfo::size)
                     .containsOnly((long) Envelope.OVERHEAD_BYTES);
             story.client.execute(new Clean(0L, true));
