@@ -9,6 +9,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.simulation.Turns;
+import io.tidemark.simulation.cluster.Client;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
@@ -121,6 +122,25 @@ class TermsTest {
 
             assertThat(shown).containsOnly("late");
             assertThat(new Server().lead().read()).isEqualTo(shown);
+        });
+    }
+
+    @Test
+    void rivalsWhosePutsAreSlowDoNotDeposeEachOtherForEver() {
+        tell(first -> {
+            List<CompletableFuture<?>> tries = new ArrayList<>();
+            for (int i = 0; i < 3; i++) {
+                Server rival = new Server();
+                rival.putDelay = Duration.ofMillis(1300);
+                tries.add(scheduler.start(() -> {
+                    while (rival.timeline.fresh().state().leader().url().equals("creator")) {
+                        Client.succeeds(rival::lead);
+                    }
+                }));
+                scheduler.sleep(Duration.ofMillis(1500));
+            }
+
+            assertThat(tries).allMatch(tried -> scheduler.awaitDone(tried, Duration.ofSeconds(10)));
         });
     }
 
@@ -428,6 +448,7 @@ class TermsTest {
         final List<Runnable> putsOfFences = new ArrayList<>();
         List<ObjectInfo> nextListing = List.of();
         boolean takesWrites = true;
+        Duration putDelay = Duration.ZERO;
         int requestsLeft = Integer.MAX_VALUE;
         private final List<Hook> hooks = new ArrayList<>();
         private final List<Sequencer> terms = new ArrayList<>();
@@ -548,6 +569,7 @@ class TermsTest {
 
         private boolean write(String location, BooleanSupplier request) {
             runHook("put " + location);
+            scheduler.sleep(putDelay);
             if (!takesWrites) {
                 throw ErrorCode.UNAVAILABLE.error("The store is full");
             }

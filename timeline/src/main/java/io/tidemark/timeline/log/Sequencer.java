@@ -41,6 +41,8 @@ public final class Sequencer implements AutoCloseable {
     private static final int MAX_BATCH_CHANGES = 1024;
     private static final Duration IDLE_WAIT = Duration.ofSeconds(1);
 
+    private static final Fenced LEAVING = new Fenced("");
+
     private record Request(
             Change change,
             @Nullable EncodedChange encoded,
@@ -92,6 +94,7 @@ public final class Sequencer implements AutoCloseable {
     private CompletableFuture<Void> wakeUp = new CompletableFuture<>();
     private long dueNanos;
     private boolean hasThread = true;
+    private boolean leaving;
     private volatile CompletableFuture<?> slotInFlight = CompletableFuture.completedFuture(true);
     private volatile Head head;
     private volatile long longestWriteMillis;
@@ -230,7 +233,7 @@ public final class Sequencer implements AutoCloseable {
         boolean wasIdle;
         CompletableFuture<Void> sleeper;
         synchronized (this) {
-            if (ended.isDone()) {
+            if (ended.isDone() || leaving) {
                 requests.forEach(request -> request.reply().completeExceptionally(deposed()));
                 return;
             }
@@ -239,6 +242,7 @@ public final class Sequencer implements AutoCloseable {
                 dueNanos = due;
             }
             queue.addAll(requests);
+            leaving = requests.getLast().change().equals(LEAVING);
             sleeper = wakeUp;
             wasIdle = !hasThread;
             hasThread = true;
@@ -265,6 +269,11 @@ public final class Sequencer implements AutoCloseable {
         Cut cut = new Cut(new CompletableFuture<>());
         scheduler.await(submit(cut, Duration.ZERO));
         return scheduler.await(cut.head);
+    }
+
+    /** Records that the table has no sequencer, after all that is queued, and takes nothing more. */
+    public CompletableFuture<Outcome> leave() {
+        return submit(LEAVING, Duration.ZERO);
     }
 
     /** Empty if this sequencer has ended. */

@@ -52,6 +52,8 @@ final class TakeoverPolicy {
     private static final Duration LONGEST_SUCCESSION = Duration.ofSeconds(2);
     /** Far too short for a takeover, but a read that can do without the sequencer waits no longer for it. */
     private static final Duration SLOW_REPLY = Duration.ofMillis(300);
+
+    private static final Duration LONGEST_LEAVING = Duration.ofSeconds(1);
     /** A single miss may be this server's own pause. */
     private static final int MISSES = 2;
 
@@ -150,8 +152,11 @@ final class TakeoverPolicy {
 
     /** Says in the log that the table has no sequencer, so that the next need not wait for this one's silence. */
     void handOver() {
+        leadership()
+                .ifPresent(own ->
+                        host.node().scheduler().awaitDone(own.term().sequencer().leave(), LONGEST_LEAVING));
         resign();
-        // The last batch may still be on its way to the same slot.
+        // That record may have failed, or still be on its way.
         for (int tries = 0; tries < HAND_OVER_TRIES && ownEpoch >= 0 && namesThisTerm(timeline.known()); tries++) {
             host.lifetime().attempt("Handing over a table", () -> {
                 Head end = timeline.freshAndWhole();

@@ -51,6 +51,10 @@ record Segment(Term term, long number, Kind kind, long firstSlot) {
         return Optional.of(new Name(segment, found.group(8) == null ? 0 : Long.parseLong(found.group(8))));
     }
 
+    boolean isLaterThan(Segment other) {
+        return term.equals(other.term) ? number > other.number : term.isLaterThan(other.term);
+    }
+
     String folder() {
         return nested(counter(term.number())) + "-" + term.token() + "/" + nested(counter(number)) + "-"
                 + kind.name().toLowerCase(Locale.ROOT) + "-" + firstSlot + "/";

@@ -37,13 +37,7 @@ public final class TermReader implements SlotReader {
     private static final Duration LONGEST_WAIT_FOR_A_WORD = Duration.ofMillis(100);
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(10);
 
-    /** A successor is taken for lost after this time and this many listings, which are more than it makes requests in turn. */
-    private static final Duration SUCCESSORS_TIME = Duration.ofMillis(700);
-
-    private static final int SUCCESSORS_LISTINGS = 8;
     private static final Duration LONGEST_SEALING = Duration.ofSeconds(10);
-
-    private record Sighting(Term term, long nanos) {}
 
     private final TableLog table;
     private final TermLog log;
@@ -51,8 +45,9 @@ public final class TermReader implements SlotReader {
     private final LogView view;
     private final LossCheck losses;
     private final Scheduler scheduler;
+    private final Successors successors;
     private volatile Duration listingTime = Duration.ZERO;
-    private volatile @Nullable Sighting successor;
+    private volatile Duration putTime = Duration.ZERO;
 
     public TermReader(TableLog table, LogView view, LossCheck losses, Scheduler scheduler) {
         this.table = table;
@@ -61,6 +56,7 @@ public final class TermReader implements SlotReader {
         this.view = view;
         this.losses = losses;
         this.scheduler = scheduler;
+        this.successors = new Successors(scheduler);
     }
 
     public TermWriter writer(CompletableFuture<?> ended) {
@@ -265,7 +261,7 @@ public final class TermReader implements SlotReader {
         CompletableFuture<Boolean> ended = new CompletableFuture<>();
         CompletableFuture<?> sealed = scheduler.start(() -> writer(ended).seal(top, known));
         boolean inTime =
-                scheduler.awaitDone(sealed, LONGEST_SEALING.plus(listingTime.multipliedBy(SUCCESSORS_LISTINGS)));
+                scheduler.awaitDone(sealed, LONGEST_SEALING.plus(requestTime().multipliedBy(8)));
         ended.complete(true);
         if (!inTime) {
             throw ErrorCode.UNAVAILABLE.error(
@@ -285,16 +281,7 @@ public final class TermReader implements SlotReader {
     }
 
     private boolean isLost(Top top) {
-        Term term = Objects.requireNonNull(top.newest()).term();
-        if (!(successor instanceof Sighting first && first.term.equals(term))) {
-            successor = new Sighting(term, scheduler.nanoTime());
-            return false;
-        }
-        return scheduler
-                        .since(first.nanos)
-                        .compareTo(Collections.max(
-                                List.of(SUCCESSORS_TIME, listingTime.multipliedBy(SUCCESSORS_LISTINGS))))
-                >= 0;
+        return successors.isLost(top, requestTime());
     }
 
     /** For a successor, whose own fence will confirm it. */
@@ -385,14 +372,22 @@ public final class TermReader implements SlotReader {
     private Top timed(Supplier<Top> listing) {
         long startNanos = scheduler.nanoTime();
         Top top = listing.get();
+        if (top.hasOrigin()) {
+            successors.note(top);
+        }
         // One slow listing says little of the next.
         listingTime = Collections.min(List.of(
                 scheduler.since(startNanos), listingTime.isZero() ? LONGEST_SEALING : listingTime.multipliedBy(2)));
         return top;
     }
 
-    Duration listingTime() {
-        return listingTime;
+    void notePut(Duration time) {
+        putTime = time;
+    }
+
+    /** How long this server's last requests to the log took. */
+    Duration requestTime() {
+        return Collections.max(List.of(listingTime, putTime));
     }
 
     private boolean isQuick() {

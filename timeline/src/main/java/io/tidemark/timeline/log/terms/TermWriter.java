@@ -38,7 +38,6 @@ public final class TermWriter implements SlotWriter {
     private final Insistence insistence;
     private final List<WitnessWriter> witnesses;
     private volatile Term term;
-    private volatile Duration putTime = Duration.ZERO;
     private long segments;
     private @Nullable Fence fence;
     private volatile @Nullable Long confirmedNanos;
@@ -184,7 +183,7 @@ public final class TermWriter implements SlotWriter {
                     long startNanos = scheduler.nanoTime();
                     log.put(name, bytes);
                     if (!answered.getAndSet(true)) {
-                        putTime = scheduler.since(startNanos);
+                        reader.notePut(scheduler.since(startNanos));
                     }
                     return Optional.of(true);
                 }));
@@ -217,7 +216,7 @@ public final class TermWriter implements SlotWriter {
     }
 
     private Duration overdueFor(byte[] bytes) {
-        Duration usual = Collections.max(List.of(putTime, reader.listingTime()));
-        return Collections.max(List.of(Insistence.overdueFor(bytes), usual.multipliedBy(REQUESTS_UNTIL_OVERDUE)));
+        return Collections.max(
+                List.of(Insistence.overdueFor(bytes), reader.requestTime().multipliedBy(REQUESTS_UNTIL_OVERDUE)));
     }
 }
