@@ -39,13 +39,33 @@ The price is that a slot cannot be read without its fence, and that one kind of 
 The witness and the servers' notes stay, since two lost objects fork the model. The witness is now written after the acknowledgement on a folder too, where the twin has taken its place as the second record.
 A follower gets new slots from the sequencer, so following a busy table costs no request to the store.
 
+### Rivals
+
+A ballot deposes at once, so rivals can depose each other for ever. We first gave a successor 0.7 s or eight listings. `StepDownPolicyTest`, whose puts take 1.3 s while its listings are quick, then never got a sequencer: a reader sealed the log under each successor.
+Now the wait starts again with each of the successor's names, follows this server's own puts too, and doubles with each unfinished term. A server that stops hands over with one slot of its own term, and not with a takeover.
+
 ## The model
 
 `journal/models/terms.pml` is the built protocol. The plan's is in ac2cbfeb. A term there has up to three slots, in two segments.
 
-MODEL
+| Case | Result | States |
+| --- | --- | ---: |
+| Three writers | Holds | 563,819 |
+| Two writers and two reads | Holds | 746,715 |
+| Three writers and a read, one slot a term | Holds | 20,109,435 |
+| Trims, with two writers | Holds | 879,953 |
+| Trims and two reads, with one writer | Holds | 26,552 |
+| Trims and a late put, with a read or with a second writer | Holds | 42,160 and 1,460,526 |
+| One lost object | Holds | 211,202 |
+| One lost object and a read, two terms of one slot | Holds | 3,500,801 |
+| Two swaps and back, and a read, two terms of one slot | Holds | 4,539,731 |
+| One swap and back, and a lost object | Holds | 1,737,802 |
+| Two lost objects | **Forks,** as planned: the witness notices that | |
+| Trims, two writers and a read; three writers and a lost object | Not finished in 2.5 GB, and not in `cases.txt` | 21 and 16 million |
 
-The model's store may lose an object only while its twin is there, if anyone reads. Without that it breaks: a reader shows a slot whose twin is still on its way, the writer dies, and the one copy is lost.
+Eleven rules were taken out in turn, and each time the model broke. It has no witness, no checkpoint's contents and no progress.
+
+The model's store may lose an object only once its twin can be listed, if anyone reads. Without that it breaks: a reader shows a slot whose twin is still on its way, the writer dies, and the one copy is lost.
 The numbered log had the same gap, and it is among the assumptions. The plan closed it by having readers write.
 
 Our first run of the new model broke in every case. The judge was at fault: it took the slot before the first term for the newest.

@@ -1,6 +1,6 @@
 # The next log
 
-Two designs are modelled here, and neither is built or timed yet.
+This is the plan, and [the log by terms](the-log-by-terms.md) is what was built. The model of names by term below is `journal/models/terms.pml` as of ac2cbfeb.
 
 ## The problem
 

@@ -214,11 +214,11 @@ class TermsTest {
         tell(first -> {
             first.record("a");
             first.trim();
-            List<Runnable> puts = List.copyOf(first.putsOfFences);
+            List<BooleanSupplier> puts = List.copyOf(first.putsOfFences);
             first.record("b");
             first.trim();
 
-            puts.stream().limit(4).forEach(Runnable::run);
+            assertThat(puts).hasSize(4).noneMatch(BooleanSupplier::getAsBoolean);
 
             assertThat(objects.list("log/t/terms/", 99).stream().skip(4))
                     .isNotEmpty()
@@ -445,7 +445,7 @@ class TermsTest {
         private record Hook(String request, Runnable work) {}
 
         final Timeline timeline;
-        final List<Runnable> putsOfFences = new ArrayList<>();
+        final List<BooleanSupplier> putsOfFences = new ArrayList<>();
         List<ObjectInfo> nextListing = List.of();
         boolean takesWrites = true;
         Duration putDelay = Duration.ZERO;
@@ -574,7 +574,7 @@ class TermsTest {
                 throw ErrorCode.UNAVAILABLE.error("The store is full");
             }
             if (location.contains("fence")) {
-                putsOfFences.add(request::getAsBoolean);
+                putsOfFences.add(request);
             }
             return send(request::getAsBoolean);
         }

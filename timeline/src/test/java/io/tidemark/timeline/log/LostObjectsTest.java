@@ -34,7 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.pcollections.TreePMap;
 
-/** Slot 1 creates the table and slot 2 is the first fence, so the first commit is in slot 3. */
+/** Of a numbered log. Slot 1 creates the table and slot 2 is the first fence, so the first commit is in slot 3. */
 class LostObjectsTest {
     private static final String WITNESS = "witness/t1/";
 
@@ -109,7 +109,7 @@ class LostObjectsTest {
     @ValueSource(booleans = {false, true})
     void aCopyStandsInForASlotThatIsLostOrRotten(boolean rotten) {
         Sequencer sequencer = lead(store);
-        scheduler.await(sequencer.submit(new LevelRaised(FeatureLevel.NEWEST), Duration.ZERO));
+        scheduler.await(sequencer.submit(new LevelRaised(FeatureLevel.LEAST), Duration.ZERO));
         record(sequencer, "a");
         long latest = record(sequencer, "b");
         store.delete(List.of(slot(4)));
@@ -124,7 +124,7 @@ class LostObjectsTest {
     @Test
     void aWitnessThatIsGoneShowsALossToo() {
         Sequencer sequencer = lead(store);
-        scheduler.await(sequencer.submit(new LevelRaised(FeatureLevel.NEWEST), Duration.ZERO));
+        scheduler.await(sequencer.submit(new LevelRaised(FeatureLevel.LEAST), Duration.ZERO));
         Timeline paused = follower(store);
         paused.fresh();
         record(sequencer, "a");
