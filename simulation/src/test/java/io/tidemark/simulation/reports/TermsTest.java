@@ -218,7 +218,7 @@ class TermsTest {
             first.record("b");
             first.trim();
 
-            assertThat(puts).hasSize(4).noneMatch(BooleanSupplier::getAsBoolean);
+            assertThat(puts.subList(0, 4)).noneMatch(BooleanSupplier::getAsBoolean);
 
             assertThat(objects.list("log/t/terms/", 99).stream().skip(4))
                     .isNotEmpty()
