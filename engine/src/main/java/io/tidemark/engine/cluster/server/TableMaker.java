@@ -7,8 +7,8 @@ import io.tidemark.engine.cleanup.StagedTables;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.Command;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.log.Catalog;
-import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.log.WakeSchedule;
 import io.tidemark.timeline.state.Retention;
@@ -43,28 +43,33 @@ record TableMaker(Host host, HostedTables tables) {
 
     TableState create(FreeName vacancy, TableHeader header, List<Command> first) {
         String name = header.name();
-        TableLog log = host.logOf(header.id());
+        Scheduler scheduler = host.node().scheduler();
+        StagedTables staged = new StagedTables(host.node().store(), scheduler);
+        CompletableFuture<?> staging = scheduler.start(() -> {
+            if (!first.isEmpty()) {
+                staged.add(header.id(), name);
+            }
+        });
         // An Iceberg client brings the id that it was given, and may bring it twice.
-        if (log.started()) {
+        if (host.logOf(header.id()).started()) {
             throw ErrorCode.UNAVAILABLE.error("Cannot tell whether table '" + name + "' was created: its id is in use");
         }
-        StagedTables staged = new StagedTables(host.node().store(), host.node().scheduler());
-        if (!first.isEmpty()) {
-            staged.add(header.id(), name);
-        }
-        long now = host.node().scheduler().nowMillis();
-        TableState empty = log.create(vacancy.creation(withFeatures(InputProperties.forNewTable(header))), now)
-                .state();
-        host.wakeSchedule()
-                .add(new WakeSchedule.Entry(now + Hibernation.pauseFor(empty).toMillis(), 0, header.id()));
+        TableCreated creation = vacancy.creation(withFeatures(InputProperties.forNewTable(header)));
+        // A table with nothing to do yet wakes at its home, unless this server is idle anyway.
+        boolean here = host.candidacy().stands()
+                && (!first.isEmpty()
+                        || tables.all().stream()
+                                .allMatch(
+                                        other -> other.takeovers().leadership().isEmpty()));
+        WakeSchedule.Entry visit = here ? beginHere(creation) : beginAsleep(creation);
+        CompletableFuture<?> scheduling =
+                scheduler.start(() -> host.wakeSchedule().add(visit));
         HostedTable table = tables.hosted(header.id());
-        // A server with nothing to sequence spares the first commit a takeover. Other tables wake at their homes.
-        if (tables.all().stream()
-                .allMatch(other -> other.takeovers().leadership().isEmpty())) {
-            table.wakeRequest().callHere();
-        }
         try {
-            first.forEach(table::execute);
+            // Without that entry, nobody would erase what these commands record if this server died.
+            scheduler.await(staging);
+            first.forEach(command -> table.execute(command, table.known(), Caller.PRESENT));
+            scheduler.await(scheduling);
         } catch (TidemarkException e) {
             // After an unknown outcome a second copy of the request may still name the table.
             if (e.code() != ErrorCode.UNAVAILABLE) {
@@ -80,6 +85,19 @@ record TableMaker(Host host, HostedTables tables) {
             host.lifetime().attempt("Unstaging table " + name, () -> staged.remove(header.id(), name));
         }
         return table.fresh();
+    }
+
+    private WakeSchedule.Entry beginHere(TableCreated creation) {
+        // The threads of its jobs must outlive the request.
+        host.node().scheduler().forAll(() -> tables.create(creation));
+        return WakeSchedule.Entry.awake(0, creation.header().id());
+    }
+
+    private WakeSchedule.Entry beginAsleep(TableCreated creation) {
+        String id = creation.header().id();
+        long now = host.node().scheduler().nowMillis();
+        TableState empty = host.logOf(id).create(creation, now).state();
+        return new WakeSchedule.Entry(now + Hibernation.pauseFor(empty).toMillis(), 0, id);
     }
 
     private TableHeader withFeatures(TableHeader header) {
