@@ -7,7 +7,7 @@ import io.tidemark.minio.MinioServer;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Stores;
-import io.tidemark.timeline.log.Catalog;
+import io.tidemark.timeline.catalog.marked.NameEntries;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.TableState;
@@ -57,7 +57,7 @@ final class StoredCluster implements AutoCloseable {
     }
 
     TableState stateOf(String table) {
-        String id = new Catalog(bucket("main")).latest(table).orElseThrow().tableId();
+        String id = new NameEntries(bucket("main")).latest(table).orElseThrow().tableId();
         try (SystemScheduler scheduler = new SystemScheduler()) {
             return new Timeline(new TableLog(bucket("main"), id), scheduler)
                     .fresh()

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.format.parquet.TrueBounds;
 import io.tidemark.minio.MinioServer;
-import io.tidemark.timeline.log.Catalog;
+import io.tidemark.timeline.catalog.marked.NameEntries;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
@@ -39,7 +39,7 @@ class StoredNotesTest {
         // A node could write the notes again, so they are read before it starts.
         followed = cluster.stateOf("iceberg");
         dropped = cluster.stateOf("dropped");
-        cluster.bucket("main").delete(List.of(Catalog.locationOf("dropped", 0)));
+        cluster.bucket("main").delete(List.of(NameEntries.locationOf("dropped", 0)));
         url = cluster.startNode("--set upkeep_millis=3600000");
         shell = cluster.shell(url);
     }

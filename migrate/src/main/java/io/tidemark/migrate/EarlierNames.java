@@ -2,8 +2,8 @@ package io.tidemark.migrate;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.Storage;
-import io.tidemark.timeline.log.Catalog;
-import io.tidemark.timeline.log.LiveNames;
+import io.tidemark.timeline.catalog.marked.LiveNames;
+import io.tidemark.timeline.catalog.marked.NameEntries;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.log.WakeSchedule;
@@ -23,7 +23,7 @@ record EarlierNames(Storage node) {
         if (names.complete()) {
             return;
         }
-        Catalog catalog = new Catalog(node.store());
+        NameEntries catalog = new NameEntries(node.store());
         node.scheduler().map(catalog.names(), PARALLEL_LOADS, name -> {
             catalog.latest(name).ifPresent(entry -> {
                 if (ifDropped(entry).isEmpty()) {
@@ -45,7 +45,7 @@ record EarlierNames(Storage node) {
             return;
         }
         LiveNames names = new LiveNames(node.store());
-        Catalog catalog = new Catalog(node.store());
+        NameEntries catalog = new NameEntries(node.store());
         Set<String> live =
                 names.entries().stream().map(LiveNames.Entry::tableId).collect(Collectors.toSet());
         node.scheduler().map(catalog.names(), PARALLEL_LOADS, name -> {
@@ -63,7 +63,7 @@ record EarlierNames(Storage node) {
     }
 
     /** A damaged table may still be restored. */
-    private Optional<TableState> ifDropped(Catalog.Entry entry) {
+    private Optional<TableState> ifDropped(NameEntries.Entry entry) {
         try {
             return Optional.of(new Timeline(new TableLog(node.store(), entry.tableId()), node.scheduler())
                             .known()

@@ -22,10 +22,10 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.health.StoreHealth;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.catalog.marked.NameEntries;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.TableAltered;
-import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.WakeSchedule;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.ReceiptRun;
@@ -196,7 +196,7 @@ class EarlierDataTest {
         delete(location -> location.startsWith("witness/@dropped/"));
         try (RunningServer now = current(FeatureLevel.LEAST)) {
             assertThat(now.server.tableNames()).isEmpty();
-            store.delete(List.of(Catalog.locationOf("t", 0)));
+            store.delete(List.of(NameEntries.locationOf("t", 0)));
 
             assertThat(create(now, "t", List.of()).instant()).isGreaterThan(last + 1);
         }

@@ -37,6 +37,8 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.catalog.marked.LiveNames;
+import io.tidemark.timeline.catalog.marked.NameEntries;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.IndexPlanned;
@@ -44,8 +46,6 @@ import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.change.Rested;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.change.TableDropped;
-import io.tidemark.timeline.log.Catalog;
-import io.tidemark.timeline.log.LiveNames;
 import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.timeline.log.Sequencer;
 import io.tidemark.timeline.log.TableLog;
@@ -456,7 +456,7 @@ class StoredTableTest {
     }
 
     private Timeline timeline() {
-        String id = new Catalog(store).latest(TABLE).orElseThrow().tableId();
+        String id = new NameEntries(store).latest(TABLE).orElseThrow().tableId();
         return new Timeline(new TableLog(store, id), scheduler);
     }
 

@@ -22,7 +22,7 @@ final class ClaimedBucket extends ForwardingStore {
             Pattern.compile("tables/[^/]+/(?!uploads/)|log/[^/]+/(checkpoints|pages|boundaries)/|catalog/");
 
     /** The store of the logs is asked for absent objects all the time, but these answer requests. */
-    private static final Pattern DOUBTED = Pattern.compile("catalog/([^@]|@tables/|@namespaces/|@older/)");
+    private static final Pattern DOUBTED = Pattern.compile("catalog/([^@]|@log/|@tables/|@namespaces/|@older/)");
 
     private static final Duration SIGHTING_LASTS = Duration.ofMillis(500);
 

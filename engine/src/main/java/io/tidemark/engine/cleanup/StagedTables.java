@@ -6,7 +6,7 @@ import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.timeline.log.LiveNames;
+import io.tidemark.timeline.catalog.Catalog;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.log.Witness;
@@ -64,6 +64,7 @@ public final class StagedTables {
 
     private final ObjectStore store;
     private final Scheduler scheduler;
+    private final Catalog catalog;
     private Set<Entry> seenBefore = Set.of();
     private long seenNanos;
     private OptionalLong searchedNanos = OptionalLong.empty();
@@ -71,6 +72,7 @@ public final class StagedTables {
     public StagedTables(ObjectStore store, Scheduler scheduler) {
         this.store = store;
         this.scheduler = scheduler;
+        this.catalog = Catalog.asStored(store, scheduler);
     }
 
     public void add(String id, String name) {
@@ -84,12 +86,11 @@ public final class StagedTables {
 
     /** The folders of the other creations of this table's name that have files and never became a table. */
     Stream<String> foldersBeside(TableState table) {
-        Set<String> live = liveIds();
         return entries().stream()
                 .filter(entry -> entry.name.equals(table.name()))
                 .map(Entry::id)
                 .distinct()
-                .filter(id -> !id.equals(table.id()) && !live.contains(id) && hasFiles(id))
+                .filter(id -> !id.equals(table.id()) && hasFiles(id))
                 .map(id -> new TablePaths(id).incoming());
     }
 
@@ -226,8 +227,7 @@ public final class StagedTables {
     }
 
     private Set<String> liveIds() {
-        return new LiveNames(store)
-                .entries().stream().map(LiveNames.Entry::tableId).collect(Collectors.toSet());
+        return catalog.live().stream().map(Catalog.Named::tableId).collect(Collectors.toSet());
     }
 
     private Entry enter(Entry entry) {

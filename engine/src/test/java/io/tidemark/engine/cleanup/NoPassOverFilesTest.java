@@ -28,6 +28,7 @@ import io.tidemark.format.schema.Schemas;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.catalog.marked.NameEntries;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.FilesCovered;
@@ -36,7 +37,6 @@ import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.PinEnded;
 import io.tidemark.timeline.change.PinTaken;
 import io.tidemark.timeline.change.StagedParts;
-import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.Sequencer;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
@@ -86,7 +86,8 @@ class NoPassOverFilesTest {
             server.execute("t", new CreateIndex(new IndexPlanned("plan", "id", List.of("id"), null, 0)));
             await().until(() -> server.table("t").index("id").ready());
         });
-        addFilesThatCannotBeDecoded(new Catalog(store).latest("t").orElseThrow().tableId());
+        addFilesThatCannotBeDecoded(
+                new NameEntries(store).latest("t").orElseThrow().tableId());
 
         for (int restart = 0; restart < 2; restart++) {
             serve(() -> {

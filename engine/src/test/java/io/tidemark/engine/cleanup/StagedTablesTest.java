@@ -10,7 +10,7 @@ import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.OldVersion;
 import io.tidemark.store.wrapper.ForwardingStore;
-import io.tidemark.timeline.log.LiveNames;
+import io.tidemark.timeline.catalog.marked.LiveNames;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.state.Retention;

@@ -7,7 +7,7 @@ import io.tidemark.engine.Storage;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.ObjectInfo;
-import io.tidemark.timeline.log.LiveNames;
+import io.tidemark.timeline.catalog.Catalog;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.TableState;
@@ -65,7 +65,7 @@ public final class SourceDirectory {
 
     List<String> stored(SourceId source) {
         List<String> names = entriesIn(folderOf(source.key(allowed))).keySet().stream()
-                .map(LiveNames.Entry::name)
+                .map(Catalog.Named::name)
                 .toList();
         if (!names.isEmpty()) {
             return names;
@@ -75,11 +75,10 @@ public final class SourceDirectory {
         String ownId = source.id().replace("-", "");
         return source.delta() || !source.location().contains("/" + ownId)
                 ? names
-                : new LiveNames(context.store())
-                        .entries().stream()
-                                .filter(entry -> entry.tableId().equals(ownId))
-                                .map(LiveNames.Entry::name)
-                                .toList();
+                : server.liveTables().stream()
+                        .filter(entry -> entry.tableId().equals(ownId))
+                        .map(Catalog.Named::name)
+                        .toList();
     }
 
     /** The latest state of the table of that name, if it is still one of the source's. */
@@ -108,8 +107,8 @@ public final class SourceDirectory {
 
     private void mend() {
         // In this order, since a table has its name before its entry.
-        Map<LiveNames.Entry, String> surplus = entriesIn(FOLDER);
-        for (LiveNames.Entry live : new LiveNames(context.store()).entries()) {
+        Map<Catalog.Named, String> surplus = entriesIn(FOLDER);
+        for (Catalog.Named live : server.liveTables()) {
             if (surplus.remove(live) == null) {
                 load(live).ifPresent(this::enter);
             }
@@ -119,7 +118,7 @@ public final class SourceDirectory {
         }
     }
 
-    private Optional<TableState> load(LiveNames.Entry live) {
+    private Optional<TableState> load(Catalog.Named live) {
         try {
             return server.knownTables().stream()
                     .filter(table ->
@@ -135,14 +134,14 @@ public final class SourceDirectory {
         }
     }
 
-    private Map<LiveNames.Entry, String> entriesIn(String folder) {
-        Map<LiveNames.Entry, String> locations = new LinkedHashMap<>();
+    private Map<Catalog.Named, String> entriesIn(String folder) {
+        Map<Catalog.Named, String> locations = new LinkedHashMap<>();
         for (ObjectInfo object : context.store().list(folder, Integer.MAX_VALUE)) {
             String[] words = object.location()
                     .substring(object.location().lastIndexOf('/') + 1)
                     .split("@", 2);
             if (words.length == 2) {
-                locations.put(new LiveNames.Entry(words[0], words[1]), object.location());
+                locations.put(new Catalog.Named(words[0], words[1]), object.location());
             }
         }
         return locations;

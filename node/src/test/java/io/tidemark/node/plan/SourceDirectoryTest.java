@@ -14,7 +14,7 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.CountingStore;
-import io.tidemark.timeline.log.LiveNames;
+import io.tidemark.timeline.catalog.marked.LiveNames;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableHeader;

@@ -15,9 +15,9 @@ import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.Twins;
+import io.tidemark.timeline.catalog.marked.LiveNames;
+import io.tidemark.timeline.catalog.marked.NameEntries;
 import io.tidemark.timeline.change.Fenced;
-import io.tidemark.timeline.log.Catalog;
-import io.tidemark.timeline.log.LiveNames;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.state.TableState;
@@ -73,7 +73,7 @@ public final class Losses {
     }
 
     private void loseCatalogEntry() {
-        String entry = Catalog.locationOf(table.name(), 0);
+        String entry = NameEntries.locationOf(table.name(), 0);
         cluster.oracle().sabotage(entry);
         if (cluster.world().dice().nextBoolean()) {
             cluster.oracle().sabotage(new LiveNames.Entry(table.name(), table.id()).location());

@@ -3,10 +3,11 @@ package io.tidemark.simulation.reports;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.engine.Settings;
-import io.tidemark.engine.cleanup.KeptDrops;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.model.Cargo;
+import io.tidemark.timeline.catalog.Catalog;
+import io.tidemark.timeline.catalog.NameChange;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Retention;
@@ -26,7 +27,8 @@ class KeptDropTest {
     void oneWrongClockNeitherShortensNorLengthensThePeriod(int daysWrong) {
         Story.tell(1, Story.TAGGED, new Retention(60, 60, ERASE_SECONDS), Settings.DEFAULT, story -> {
             String file = story.fileOf(story.write(Story.row(1, "a")));
-            new KeptDrops(story.client.store()).noteMiss(Cluster.TABLE);
+            Catalog.asStored(story.client.store(), story.client.process())
+                    .record(new NameChange.DropMissed(Cluster.TABLE));
             story.cluster
                     .servers()
                     .forEach(server -> story.client.through(server).table());
@@ -52,7 +54,8 @@ class KeptDropTest {
                     .mapToObj(id -> story.client.writeFile(Story.TAGGED, List.<Object[]>of(Story.row(id, "a"))))
                     .toArray(Cargo[]::new));
             story.client.process().sleep(Duration.ofSeconds(5));
-            new KeptDrops(story.client.store()).noteMiss(Cluster.TABLE);
+            Catalog.asStored(story.client.store(), story.client.process())
+                    .record(new NameChange.DropMissed(Cluster.TABLE));
             story.client.ask("drop", (server, _) -> {
                 server.dropTable(server.tableToDrop(Cluster.TABLE), false, Caller.PRESENT);
                 return true;

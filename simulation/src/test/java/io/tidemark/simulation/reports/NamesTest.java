@@ -15,7 +15,7 @@ import io.tidemark.simulation.model.Cargo;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.timeline.log.LiveNames;
+import io.tidemark.timeline.catalog.marked.LiveNames;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;

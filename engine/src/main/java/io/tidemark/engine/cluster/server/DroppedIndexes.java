@@ -1,7 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
-import io.tidemark.store.ObjectInfo;
-import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.catalog.Catalog;
+import io.tidemark.timeline.catalog.NameChange;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.IndexPlan;
@@ -9,16 +9,12 @@ import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 
-/**
- * The names that drops of indexes have meant. A table's events would forget them with its retention, which may be zero.
- *
- * <pre>catalog/@indexes/TABLE_ID/NAME/REQUEST   a drop meant the index that this request made, or found "none"</pre>
- */
-public record DroppedIndexes(ObjectStore store, TableState table) {
+/** The names that drops of indexes have meant, each with the request that made the index, or with "none". */
+public record DroppedIndexes(Catalog catalog, TableState table) {
     /** Call it before the drop. */
     public void note(String name) {
         if (Names.valid(name)) {
-            store.putIfAbsent(noteOfPresent(name), new byte[0]);
+            catalog.record(new NameChange.IndexDropMeant(table.name(), table.id(), noteOfPresent(name)));
         }
     }
 
@@ -28,14 +24,7 @@ public record DroppedIndexes(ObjectStore store, TableState table) {
     }
 
     public boolean hadIndexOf(String name, String request) {
-        return notesOf(name).contains(folder() + name + "/" + request);
-    }
-
-    void forget() {
-        List<String> notes = list(folder());
-        if (!notes.isEmpty()) {
-            store.delete(notes);
-        }
+        return notesOf(name).contains(name + "/" + request);
     }
 
     /** Servers of earlier releases leave no notes. */
@@ -46,7 +35,7 @@ public record DroppedIndexes(ObjectStore store, TableState table) {
     }
 
     private String noteOfPresent(String name) {
-        return folder() + name + "/"
+        return name + "/"
                 + table.findIndex(name)
                         .map(Index::plan)
                         .map(IndexPlan::requestId)
@@ -54,16 +43,8 @@ public record DroppedIndexes(ObjectStore store, TableState table) {
     }
 
     private List<String> notesOf(String name) {
-        return Names.valid(name) ? list(folder() + name + "/") : List.of();
-    }
-
-    private List<String> list(String folder) {
-        return store.list(folder, Integer.MAX_VALUE).stream()
-                .map(ObjectInfo::location)
+        return catalog.stateOf(table.name()).droppedIndexes().keySet().stream()
+                .filter(note -> note.startsWith(name + "/"))
                 .toList();
-    }
-
-    private String folder() {
-        return "catalog/@indexes/" + table.id() + "/";
     }
 }

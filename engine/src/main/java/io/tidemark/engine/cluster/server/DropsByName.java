@@ -1,12 +1,13 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.Storage;
 import io.tidemark.engine.cleanup.DroppedTableObjects;
-import io.tidemark.engine.cleanup.KeptDrops;
 import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
+import io.tidemark.timeline.catalog.Catalog;
+import io.tidemark.timeline.catalog.NameChange;
+import io.tidemark.timeline.catalog.NameState;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Names;
@@ -17,70 +18,65 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Drops that do not say which table of a name they mean, and the rows that {@link KeptDrops} keeps for them. */
+/** Drops that do not say which table of a name they mean, and the rows that are kept for them for a while. */
 public final class DropsByName {
     private static final int PARALLEL_LOADS = 16;
+    private static final Duration LONGEST_KEPT = Duration.ofDays(1);
+
+    public record Kept(String id, long untilMillis) {}
 
     private final Host host;
     private final HostedTables tables;
-    private final KeptDrops kept;
 
     DropsByName(Host host, HostedTables tables) {
         this.host = host;
         this.tables = tables;
-        this.kept = new KeptDrops(host.node().store());
     }
 
-    /** Deletes what a dropped table has on the store, unless its rows are still kept. */
-    static void deleteUnlessKept(Storage node, Timeline dropped) {
-        deleteUnlessKept(node, dropped, () -> Duration.ZERO);
-    }
-
-    /** Returns whether it has. */
-    static boolean deleteUnlessKept(Storage node, Timeline dropped, Supplier<Duration> keptFor) {
+    /** Deletes what a dropped table has on the store, unless its rows are still kept. Returns whether it has. */
+    static boolean deleteUnlessKept(Host host, Timeline dropped, Supplier<Duration> keptFor) {
         TableState state = dropped.known().state();
-        new ForerunnerRequests(node).save(state);
-        boolean released = new KeptDrops(node.store()).release(state, keptFor);
-        if (released) {
-            new DroppedIndexes(node.store(), state).forget();
-            new DroppedTableObjects(node.store(), dropped).delete();
+        if (host.names().of(state.name()).kept().containsKey(state.id())) {
+            if (keptFor.get().compareTo(periodOf(state)) < 0) {
+                return false;
+            }
+            host.names().catalog().record(new NameChange.RowsReleased(state.name(), state.id()));
         }
-        return released;
+        new DroppedTableObjects(host.node().store(), dropped).delete();
+        return true;
     }
 
-    /** Another copy of a drop that finds nothing may come when there is a table. */
+    /** The pauses between visits double, and the period of erasure must hold. */
+    private static Duration periodOf(TableState table) {
+        return Duration.ofSeconds(
+                Math.min(LONGEST_KEPT.toSeconds(), table.header().retention().eraseSeconds() / 2));
+    }
+
     void missed(String name) {
         if (Names.valid(name)) {
-            kept.noteMiss(name);
+            host.names().catalog().record(new NameChange.DropMissed(name));
         }
     }
 
     /** Call it before the drop. A proxy that repeats a request with its cookies can still confirm a late one, so doubt keeps the rows too. */
     void admit(TableState table, boolean keepRows, Caller caller) {
-        boolean inDoubt = wasDroppedBefore(table);
+        NameState name = host.names().of(table.name());
+        boolean inDoubt = name.missed() || (name.isOf(table.id()) && name.generation() > 1);
         if (inDoubt) {
             caller.confirmDrop(table.name(), table.id());
         }
         if (table.following() == null && (inDoubt || keepRows)) {
-            kept.keep(table, host.node().scheduler().nowMillis());
+            long until = host.node().scheduler().nowMillis() + periodOf(table).toMillis();
+            host.names().catalog().record(new NameChange.RowsKept(table.name(), table.id(), until));
         }
     }
 
     public DroppedIndexes indexesOf(TableState table) {
-        return new DroppedIndexes(host.node().store(), table);
-    }
-
-    private boolean wasDroppedBefore(TableState table) {
-        return host.liveNames()
-                        .catalog()
-                        .latest(table.name())
-                        .filter(entry -> entry.tableId().equals(table.id()) && entry.generation() > 0)
-                        .isPresent()
-                || kept.wasMissed(table.name());
+        return new DroppedIndexes(host.names().catalog(), table);
     }
 
     /** The dropped tables of this name that still have their rows. */
-    public List<KeptDrops.Kept> kept(String name) {
+    public List<Kept> kept(String name) {
         return marked(name).stream()
                 .filter(table -> stateOf(table.id()).isPresent())
                 .toList();
@@ -88,7 +84,11 @@ public final class DropsByName {
 
     /** As {@link #kept}, for all the names that are wanted. */
     public List<TableState> allKept(Predicate<String> wanted) {
-        return host.node().scheduler().map(kept.ids(wanted), PARALLEL_LOADS, this::stateOf).stream()
+        List<String> ids = host.names().catalog().kept().stream()
+                .filter(kept -> wanted.test(kept.name()))
+                .map(Catalog.Named::tableId)
+                .toList();
+        return host.node().scheduler().map(ids, PARALLEL_LOADS, this::stateOf).stream()
                 .flatMap(Optional::stream)
                 .toList();
     }
@@ -122,8 +122,10 @@ public final class DropsByName {
         });
     }
 
-    private List<KeptDrops.Kept> marked(String name) {
-        return Names.valid(name) ? kept.named(name) : List.of();
+    private List<Kept> marked(String name) {
+        return host.names().of(name).kept().entrySet().stream()
+                .map(kept -> new Kept(kept.getKey(), kept.getValue()))
+                .toList();
     }
 
     /** The drop may have failed. */

@@ -26,7 +26,7 @@ record Host(
         Lifetime lifetime,
         Candidacy candidacy,
         Placement placement,
-        LiveNameSync liveNames,
+        TableNames names,
         FileRoom fileRoom,
         LogMemory memory,
         PanelService panel,

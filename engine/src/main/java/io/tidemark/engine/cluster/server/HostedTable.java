@@ -383,8 +383,8 @@ final class HostedTable implements TableSource {
         host.lifetime()
                 .attempt(
                         "Unlisting a dropped table",
-                        () -> host.liveNames()
-                                .unlist(dropped() ? known() : timeline.fresh().state()));
+                        () -> host.names()
+                                .free(dropped() ? known() : timeline.fresh().state()));
     }
 
     <R> R executeHere(SequencerRequest<R> command, @Nullable String author) {

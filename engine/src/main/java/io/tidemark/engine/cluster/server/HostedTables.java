@@ -32,7 +32,6 @@ final class HostedTables {
     private static final Duration IMPOSSIBLE_PAUSE = Duration.ofDays(2);
 
     private final Host host;
-    private final LostEntries lostEntries;
     private final KeptTimes keptTimes;
     private final Pings pings;
     private final RestingSources restingSources;
@@ -45,14 +44,9 @@ final class HostedTables {
     HostedTables(Host host) {
         this.host = host;
         this.keptTimes = new KeptTimes(host.node().store(), host.node().scheduler());
-        this.lostEntries = new LostEntries(host);
         this.pings = new Pings(host);
         this.restingSources = new RestingSources(host, this::visit);
         this.retirementCall = new RetirementCall(host);
-    }
-
-    LostEntries lostEntries() {
-        return lostEntries;
     }
 
     /** The last table to have this name, which may have been dropped. */
@@ -70,19 +64,12 @@ final class HostedTables {
     }
 
     private Optional<HostedTable> findInCatalog(String name) {
-        Optional<HostedTable> found = host.liveNames().catalog().latest(name).map(entry -> {
-            HostedTable table = hosted(entry.tableId());
-            if (!table.watch().recent().header().dropped()) {
-                // Its maker may have died before it listed the table.
-                table.watch().hasName();
-            }
-            named(name, entry.tableId());
+        return Optional.ofNullable(host.names().of(name).tableId()).map(id -> {
+            HostedTable table = hosted(id);
+            table.watch().recent();
+            named(name, id);
             return table;
         });
-        if (found.isEmpty() || found.get().dropped()) {
-            lostEntries.requireNoneNamed(name);
-        }
-        return found;
     }
 
     /** For a request, which counts as use. */
@@ -129,11 +116,11 @@ final class HostedTables {
 
     /** Opens the first tables that are due here, and returns them. Later reviews open the rest. */
     List<HostedTable> readAgenda() {
-        host.liveNames().migrateStore();
+        host.names().migrateStore();
         retirementCall.makeIfDue();
         long now = host.node().scheduler().nowMillis();
         List<WakeSchedule.Entry> agenda = restingSources.readSchedule();
-        lostEntries.restoreAgenda(agenda);
+        host.names().restoreAgenda(agenda);
         List<WakeSchedule.Entry> mine = agenda.stream()
                 .filter(entry -> entry.dueMillis() <= now || entry.dueMillis() - now > IMPOSSIBLE_PAUSE.toMillis())
                 .filter(entry -> entry.isAwake()

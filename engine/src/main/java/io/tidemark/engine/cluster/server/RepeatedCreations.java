@@ -2,24 +2,13 @@ package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.timeline.log.Catalog;
+import io.tidemark.timeline.catalog.NameState;
 import io.tidemark.timeline.state.TableState;
 import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Lets all copies of a request make one table between them, even if that one has been dropped since. */
 record RepeatedCreations(Host host, HostedTables tables) {
-    FreeName bind(String name, FreeName vacancy, Caller caller) {
-        if (vacancy.generation() > 0) {
-            if (madeBy(name, caller).isPresent()) {
-                throw ErrorCode.EXISTS.error("This request has already made table '" + name + "'");
-            }
-            caller.confirmCreation(name, vacancy.generation());
-        }
-        return new FreeName(
-                vacancy.generation(), vacancy.firstInstant(), idEnding(caller).orElse(""));
-    }
-
     TableState once(String name, Caller caller, Supplier<TableState> create) {
         try {
             return create.get();
@@ -27,22 +16,18 @@ record RepeatedCreations(Host host, HostedTables tables) {
             if (e.code() != ErrorCode.EXISTS) {
                 throw e;
             }
-            String id = madeBy(name, caller).orElseThrow(() -> e);
-            TableState own = tables.hosted(id).timeline().fresh().state();
-            if (own.header().dropped()) {
-                throw ErrorCode.NOT_FOUND.error("This request made table '" + name + "', which has been dropped since");
-            }
-            return own;
+            NameState now = host.names().of(name);
+            String ending = idEnding(caller).filter(now::hadIdEnding).orElseThrow(() -> e);
+            return Optional.ofNullable(now.tableId())
+                    .filter(id -> id.endsWith(ending))
+                    .map(id -> tables.hosted(id).timeline().fresh().state())
+                    .filter(own -> !own.header().dropped())
+                    .orElseThrow(() -> ErrorCode.NOT_FOUND.error(
+                            "This request made table '" + name + "', which has been dropped since"));
         }
     }
 
-    private Optional<String> madeBy(String name, Caller caller) {
-        return idEnding(caller)
-                .flatMap(ending -> host.liveNames().catalog().withIdEnding(name, ending))
-                .map(Catalog.Entry::tableId);
-    }
-
-    private static Optional<String> idEnding(Caller caller) {
-        return caller.requestTag().map(tag -> tag.substring(Catalog.RANDOM_DIGITS));
+    static Optional<String> idEnding(Caller caller) {
+        return caller.requestTag().map(tag -> tag.substring(NameState.RANDOM_DIGITS));
     }
 }

@@ -30,6 +30,7 @@ import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Restarts;
+import io.tidemark.timeline.catalog.Catalog;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.timeline.log.Smile;
@@ -101,7 +102,7 @@ public final class Server implements AutoCloseable {
                 new Lifetime(node.scheduler()),
                 new Candidacy(),
                 new Placement(url, membership),
-                new LiveNameSync(node, migrations, membership),
+                new TableNames(node, migrations, membership),
                 fileRoom,
                 memory,
                 new PanelService(node, url, neighbours),
@@ -170,7 +171,7 @@ public final class Server implements AutoCloseable {
 
     /** Throws {@code exists} if a table has the name. */
     public FreeName vacancy(String name, Caller caller) {
-        return creations.bind(name, maker.vacancy(name, caller), caller);
+        return maker.vacancy(name, caller);
     }
 
     /** Returns the table that {@code create} makes, or that an earlier copy of the caller's request made. */
@@ -180,7 +181,11 @@ public final class Server implements AutoCloseable {
 
     /** One listing of the store, which opens no table. */
     public List<String> tableNames() {
-        return host.liveNames().all();
+        return liveTables().stream().map(Catalog.Named::name).distinct().toList();
+    }
+
+    public List<Catalog.Named> liveTables() {
+        return host.names().catalog().live();
     }
 
     /** Sees every commit that was acknowledged before this call. */
@@ -386,7 +391,7 @@ public final class Server implements AutoCloseable {
     }
 
     public BareRequests bareRequestsTo(TableState table) {
-        return new BareRequests(host.node().store(), table);
+        return new BareRequests(host.names().catalog(), table);
     }
 
     public DropsByName dropsByName() {
@@ -395,7 +400,6 @@ public final class Server implements AutoCloseable {
 
     /** @param keepRows for a while, as {@link DropsByName#kept} lists them */
     public void dropTable(TableState table, boolean keepRows, Caller caller) {
-        tables.lostEntries().requireEntryOf(table);
         dropsByName.admit(table, keepRows, caller);
         forerunners.save(table);
         tables.hosted(table.id()).drop(new DropTable(), table, caller);
@@ -403,7 +407,8 @@ public final class Server implements AutoCloseable {
 
     /** For a caller that has named the table by its id. It is void if the table was altered after the instant. */
     public void dropTableAsOf(TableState table, long seen, Caller caller) {
-        tables.lostEntries().requireEntryOf(table);
+        // It throws if the drop would take away the only sign that the catalog is damaged.
+        host.names().of(table.name());
         forerunners.save(table);
         tables.hosted(table.id()).drop(new DropTable().asOf(() -> seen), table, caller);
     }

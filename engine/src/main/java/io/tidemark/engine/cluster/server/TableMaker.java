@@ -7,38 +7,35 @@ import io.tidemark.engine.cleanup.StagedTables;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.Command;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.timeline.catalog.NameChange;
+import io.tidemark.timeline.catalog.NameState;
 import io.tidemark.timeline.change.TableCreated;
-import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.log.WakeSchedule;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** Makes tables. One gets its name only after its first commands have run, so nobody sees it half made. */
 record TableMaker(Host host, HostedTables tables) {
     FreeName vacancy(String name, Caller caller) {
-        Scheduler scheduler = host.node().scheduler();
-        CompletableFuture<OptionalLong> ifUnlisted =
-                scheduler.fork(() -> tables.lostEntries().lists(name)
-                        ? OptionalLong.empty()
-                        : OptionalLong.of(host.liveNames().instantAfterDrops(name)));
-        FreeName vacancy = nextPlace(name);
-        // The catalog may have lost the entry of a table, or of a dropped one.
-        long afterDrops = scheduler.await(ifUnlisted).orElseGet(() -> {
-            tables.lostEntries().requireNoneNamed(name);
-            return host.liveNames().instantAfterDrops(name);
-        });
-        long firstInstant = Math.max(vacancy.firstInstant(), afterDrops);
+        NameState state = freeState(name);
         caller.checkWaiting();
+        Optional<String> ending = RepeatedCreations.idEnding(caller);
+        if (ending.filter(state::hadIdEnding).isPresent()) {
+            throw ErrorCode.EXISTS.error("This request has already made table '" + name + "'");
+        }
+        if (state.generation() > 0) {
+            caller.confirmCreation(name, state.generation());
+        }
         // A history that the store has lost may have had a table of this name too.
         return new FreeName(
-                vacancy.generation(), Math.max(firstInstant, host.memory().firstInstant()), vacancy.idEnding());
+                state.generation(), Math.max(state.nextInstant(), host.memory().firstInstant()), ending.orElse(""));
     }
 
     TableState create(FreeName vacancy, TableHeader header, List<Command> first) {
@@ -77,7 +74,7 @@ record TableMaker(Host host, HostedTables tables) {
             }
             throw e;
         }
-        if (!host.liveNames().claim(new Catalog.Entry(name, vacancy.generation(), header.id()))) {
+        if (!claim(name, vacancy, header.id())) {
             table.drop(false);
             throw exists(name);
         }
@@ -108,44 +105,49 @@ record TableMaker(Host host, HostedTables tables) {
     /** A stalled server may still give the table its name, so the catalog decides between that and the drop. */
     void giveUp(TableState unnamed) {
         String name = unnamed.name();
-        Catalog catalog = host.liveNames().catalog();
         boolean shutOut;
         try {
             FreeName vacancy = vacancy(name, Caller.PRESENT);
             String id = host.node().scheduler().uniqueName();
-            host.logOf(id)
+            TableState stopgap = host.logOf(id)
                     .create(
                             vacancy.creation(new TableHeader(
                                     id, name, new Schema(List.of(), List.of()), Retention.DEFAULT, true)),
-                            host.node().scheduler().nowMillis());
-            shutOut = catalog.claim(new Catalog.Entry(name, vacancy.generation(), id));
+                            host.node().scheduler().nowMillis())
+                    .state();
+            shutOut = claim(name, vacancy, id);
+            host.names().free(stopgap);
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.EXISTS) {
                 throw e;
             }
-            shutOut = catalog.latest(name)
-                    .filter(other -> !other.tableId().equals(unnamed.id()))
-                    .isPresent();
+            shutOut = !host.names().of(name).isOf(unnamed.id());
         }
         if (shutOut) {
             tables.hosted(unnamed.id()).drop(false);
         }
     }
 
-    private FreeName nextPlace(String name) {
-        Optional<Catalog.Entry> previous = host.liveNames().catalog().latest(name);
-        if (previous.isEmpty()) {
-            return new FreeName(0, 0, "");
+    private boolean claim(String name, FreeName vacancy, String id) {
+        return host.names()
+                .catalog()
+                .record(new NameChange.Claimed(name, vacancy.generation(), id))
+                .isOf(id);
+    }
+
+    private NameState freeState(String name) {
+        NameState state = host.names().of(name);
+        if (state.status() == NameState.Status.FREE || state.tableId() == null) {
+            return state;
         }
-        Timeline timeline = tables.hosted(previous.get().tableId()).timeline();
+        Timeline timeline = tables.hosted(state.tableId()).timeline();
         TableState old = timeline.fresh().state();
         if (!old.header().dropped()) {
-            // This may be the repeat of a request whose server died just after it claimed the name.
-            host.liveNames().list(timeline);
             throw exists(name);
         }
-        DropsByName.deleteUnlessKept(host.node(), timeline);
-        return new FreeName(previous.get().generation() + 1, old.instant() + 1, "");
+        host.names().free(old);
+        DropsByName.deleteUnlessKept(host, timeline, () -> Duration.ZERO);
+        return new NameChange.Freed(name, old.id(), old.instant()).apply(state);
     }
 
     private static TidemarkException exists(String name) {

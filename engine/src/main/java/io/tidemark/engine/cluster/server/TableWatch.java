@@ -91,8 +91,12 @@ final class TableWatch {
 
     /** Asks the store until it has. */
     boolean hasName() {
-        named = named || host.liveNames().list(timeline);
-        return named;
+        try {
+            return named || isNamedNow(timeline.known().state());
+        } catch (DamagedObjectException damage) {
+            // The table is still looked after, but its requests go to the catalog and are told of the damage.
+            return true;
+        }
     }
 
     /** Whether {@link #step} has something to do that no ping will tell of. It makes no request. */
@@ -128,21 +132,22 @@ final class TableWatch {
         if (visitPending.get()
                 && (!nameChecked || lacksName())
                 && !state.header().dropped()) {
-            if (hasName() && hasSoundEntry(state)) {
-                tables.named(state.name(), state.id());
+            try {
+                if (isNamedNow(state)) {
+                    tables.named(state.name(), state.id());
+                }
+            } catch (DamagedObjectException damage) {
+                named = true;
             }
             nameChecked = true;
         }
         return state;
     }
 
-    /** Without one the table is still looked after, but its requests go to the catalog and are told of the damage. */
-    private boolean hasSoundEntry(TableState state) {
-        try {
-            return host.liveNames().isLatestInCatalog(state);
-        } catch (DamagedObjectException damage) {
-            return false;
-        }
+    private boolean isNamedNow(TableState state) {
+        boolean now = host.names().isNamed(state);
+        named = named || now;
+        return now;
     }
 
     /** Nobody pings for a sleeping table, so a request first looks whether another server has woken it. */
@@ -208,9 +213,9 @@ final class TableWatch {
 
     private void purge(TableState state) {
         takeovers.resign();
-        host.liveNames().unlist(state);
+        host.names().free(state);
         KeptTimes keptTimes = tables.keptTimes();
-        boolean deleted = DropsByName.deleteUnlessKept(host.node(), timeline, () -> keptTimes.visit(state.id()));
+        boolean deleted = DropsByName.deleteUnlessKept(host, timeline, () -> keptTimes.visit(state.id()));
         boolean forgotten = new ForerunnerRequests(host.node()).forgetIfOld(state, () -> keptTimes.visit(state.id()));
         boolean wasKept = deleted && forgotten && keptTimes.forget(state.id());
         long done = Math.max(0, agendaRank - state.instant()) + 1;

@@ -18,7 +18,7 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.timeline.log.Catalog;
+import io.tidemark.timeline.catalog.marked.NameEntries;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Retention;
@@ -112,7 +112,8 @@ class EarlierTablesTest {
 
         assertThat(new Timeline(log, scheduler).fresh().state().header().dropped())
                 .isTrue();
-        assertThat(new Catalog(store).claim(new Catalog.Entry("t", 0, id))).isFalse();
+        assertThat(new NameEntries(store).claim(new NameEntries.Entry("t", 0, id)))
+                .isFalse();
         TableState named = anotherHasIt ? server.table("t") : create();
         server.dropUnnamed(named);
         assertThat(server.table("t").id()).isEqualTo(named.id());

@@ -23,9 +23,9 @@ import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.catalog.marked.LiveNames;
+import io.tidemark.timeline.catalog.marked.NameEntries;
 import io.tidemark.timeline.change.IndexPlanned;
-import io.tidemark.timeline.log.Catalog;
-import io.tidemark.timeline.log.LiveNames;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.log.WakeSchedule;
@@ -128,7 +128,8 @@ class ManyTablesTest {
         Timeline stale = new Timeline(new TableLog(store, table.id()), scheduler);
         stale.fresh();
         server.dropTable(table, false, Caller.PRESENT);
-        assertThat(new LiveNameSync(context(), Migrations.NONE, Membership.UNKNOWN).list(stale))
+        assertThat(new TableNames(context(), Migrations.NONE, Membership.UNKNOWN)
+                        .isNamed(stale.known().state()))
                 .isFalse();
         assertThat(server.tableNames()).isEmpty();
     }
@@ -149,7 +150,7 @@ class ManyTablesTest {
         create(old, "again");
         servers.remove("a").close();
         Map<String, String> lost =
-                Map.of("first", Catalog.locationOf("first", 0), "again", Catalog.locationOf("again", 1));
+                Map.of("first", NameEntries.locationOf("first", 0), "again", NameEntries.locationOf("again", 1));
         store.delete(List.copyOf(lost.values()));
 
         // It is not started, so no visit finds a table by its id.

@@ -1,24 +1,25 @@
-package io.tidemark.timeline.log;
+package io.tidemark.timeline.catalog.marked;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.catalog.NameState;
+import io.tidemark.timeline.log.StoredForm;
 import io.tidemark.timeline.state.Names;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Maps table names to ids. {@code catalog/NAME/G} holds the id of the G-th table of that name; the next can be created
  * only once that one's own log says that it was dropped. {@code catalog/@older/NAME/ENDING} repeats an entry that is no longer
  * among the newest, under the ending of its id.
  */
-public final class Catalog {
-    /** The digits of an id before its ending. */
-    public static final int RANDOM_DIGITS = 16;
-
+public final class NameEntries {
     /** Each costs a read, and a table that is made every night has thousands. */
     private static final int GENERATIONS_SEARCHED = 16;
 
@@ -30,7 +31,7 @@ public final class Catalog {
 
     private final ObjectStore store;
 
-    public Catalog(ObjectStore store) {
+    public NameEntries(ObjectStore store) {
         this.store = store;
     }
 
@@ -48,15 +49,35 @@ public final class Catalog {
         return newest(name, 1).stream().findFirst();
     }
 
-    /** The table of the name, dropped or not, whose id ends so. */
-    public Optional<Entry> withIdEnding(String name, String ending) {
-        List<Entry> newest = newest(name, GENERATIONS_SEARCHED);
-        return newest.stream()
-                .filter(entry -> entry.tableId().endsWith(ending))
-                .findFirst()
-                .or(() -> newest.size() < GENERATIONS_SEARCHED
-                        ? Optional.empty()
-                        : store.stat(OLDER + name + "/" + ending).map(found -> read(found.location())));
+    /** Those from that generation on, oldest first. */
+    List<Entry> since(String name, int generation) {
+        return store.list(FOLDER + name + "/", Integer.MAX_VALUE).stream()
+                .filter(found -> found.location().compareTo(locationOf(name, generation)) >= 0)
+                .map(found -> read(found.location()))
+                .toList();
+    }
+
+    /** Of the ids of the name's tables before the latest. */
+    Stream<String> earlierEndings(Entry latest) {
+        String older = OLDER + latest.name() + "/";
+        return latest.generation() == 0
+                ? Stream.empty()
+                : Stream.concat(
+                        store.list(older, Integer.MAX_VALUE).stream()
+                                .map(found -> found.location().substring(older.length())),
+                        IntStream.range(Math.max(0, latest.generation() - GENERATIONS_SEARCHED), latest.generation())
+                                .boxed()
+                                .flatMap(generation -> readable(locationOf(latest.name(), generation)).stream())
+                                .map(entry -> entry.tableId().substring(NameState.RANDOM_DIGITS)));
+    }
+
+    private Optional<Entry> readable(String location) {
+        try {
+            return Optional.of(read(location));
+        } catch (DamagedObjectException lost) {
+            // The entry of a table that is long gone must not block its name.
+            return Optional.empty();
+        }
     }
 
     /** Of all the tables of the name, but for entries that are damaged. */
@@ -101,7 +122,8 @@ public final class Catalog {
     private void fileUnderItsEnding(String location) {
         try {
             Entry old = read(location);
-            store.putIfAbsent(OLDER + old.name() + "/" + old.tableId().substring(RANDOM_DIGITS), ENTRY.encode(old));
+            store.putIfAbsent(
+                    OLDER + old.name() + "/" + old.tableId().substring(NameState.RANDOM_DIGITS), ENTRY.encode(old));
         } catch (DamagedObjectException lost) {
             // The entry of a table that is long gone must not block its name.
         }

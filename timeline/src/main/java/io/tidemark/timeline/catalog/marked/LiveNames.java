@@ -1,12 +1,15 @@
-package io.tidemark.timeline.log;
+package io.tidemark.timeline.catalog.marked;
 
 import io.tidemark.core.Envelope;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.log.WakeSchedule;
+import io.tidemark.timeline.log.Witness;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The names of the tables that exist, as {@code catalog/@tables/NAME@TABLE}, so that a listing opens no table and meets no
- * dropped one. The {@link Catalog} and a table's log decide what a name means, but this shows if the catalog has lost an entry.
+ * dropped one. The {@link NameEntries} and a table's log decide what a name means, but this shows if the catalog has lost an entry.
  * So does {@code witness/@names/NAME/TABLE}, even if the whole catalog is lost. {@code witness/@dropped/NAME/INSTANT} keeps
  * the last instant of a dropped table through such a loss.
  */
@@ -14,6 +17,7 @@ public final class LiveNames {
     private static final String FOLDER = "catalog/@tables/";
     private static final String WITNESSES = Witness.folderOf("@names");
     private static final String DROPS = Witness.folderOf("@dropped");
+    private static final int MOST_LINGERING = 16;
     private static final String COMPLETE = "catalog/@complete/tables";
     private static final byte[] EMPTY = new Envelope("TMLN", 1).seal(new byte[0]);
 
@@ -42,6 +46,18 @@ public final class LiveNames {
         return store.list(FOLDER, Integer.MAX_VALUE).stream()
                 .map(object -> object.location().substring(FOLDER.length()).split("@", 2))
                 .map(words -> new Entry(words[0], words[1]))
+                .toList();
+    }
+
+    /** Both listed and witnessed ones. */
+    List<Entry> of(String name) {
+        return Stream.concat(
+                        store.listAfter(FOLDER, FOLDER + name + "@", MOST_LINGERING).stream()
+                                .filter(object -> object.location().startsWith(FOLDER + name + "@"))
+                                .map(object -> new Entry(
+                                        name, object.location().substring(FOLDER.length() + name.length() + 1))),
+                        witnessed(name).stream())
+                .distinct()
                 .toList();
     }
 
