@@ -4,7 +4,8 @@
 
 **Cause.** A step that the sequencer has not read in 4 s went to a worker. A worker's step need not number the files as a read did, so it gets no name, and all names that reads have given after it expire. Two changes that were each right had met.
 
-**Fix.** A step that reads can name waits until its request has been answered or has failed. That costs time after an outage, and no instant.
+**Fix.** A step that reads can name is read once more on the sequencer, past the cache, and the first answer counts.
+We first only waited for the stalled request. `OutrunFollowerTest.aRequestThatWasLostInAnOutageHoldsUpNoRead` rightly failed on that.
 
 **What stays.** Any other reason to give a worker a step that another server's read has taken has the same effect, such as a sequencer with a smaller heap. The cure is one order of files for both ways, so that a worker's step keeps its name. Only the seeds guard the fix: it has no story and no mutation yet.
 

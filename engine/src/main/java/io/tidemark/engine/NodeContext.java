@@ -201,4 +201,21 @@ public record NodeContext(
                 ages,
                 trustsClocks);
     }
+
+    /** Its reads join none that are under way, and keep nothing. */
+    public NodeContext withoutCache() {
+        return new NodeContext(
+                scheduler,
+                store,
+                new ReadCache(scheduler, 0),
+                transport,
+                metrics,
+                settings,
+                runWriter,
+                pieces,
+                sources,
+                indexCopies,
+                ages,
+                trustsClocks);
+    }
 }

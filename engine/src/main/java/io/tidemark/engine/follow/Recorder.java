@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -128,7 +129,13 @@ final class Recorder {
                         .fork(() -> reader.read(before, after)
                                 .filter(read -> spareBytes.addAndGet(-read.heapBytes()) >= 0 || needed)));
             }
-            if (!(unlessStalled(reads.remove()).orElse(null) instanceof Evidence read)) {
+            int next = evidence.size();
+            Supplier<Optional<Evidence>> again =
+                    () -> new EvidenceReader(term.node().withoutCache(), reader.layout(), reader.schema())
+                            .read(
+                                    next == 0 ? from : turns.get(next - 1).snapshot(),
+                                    turns.get(next).snapshot());
+            if (!(unlessStalled(reads.remove(), again).orElse(null) instanceof Evidence read)) {
                 break;
             }
             evidence.add(read);
@@ -141,15 +148,22 @@ final class Recorder {
 
     /**
      * A request that was lost in an outage may hang for long, so a worker then takes the step. But that would expire the instants
-     * that reads have named, so a step that they can name waits until the request has failed.
+     * that reads have named, so a step that they can name is read here once more instead.
      */
-    private Optional<Evidence> unlessStalled(CompletableFuture<Optional<Evidence>> reading) {
+    private Optional<Evidence> unlessStalled(
+            CompletableFuture<Optional<Evidence>> first, Supplier<Optional<Evidence>> again) {
+        CompletableFuture<Optional<Evidence>> reading = first;
+        boolean repeated = false;
         while (!term.scheduler().awaitDone(reading, LONGEST_READ)) {
             if (!term.lifetime().alive()) {
                 throw Term.ended();
             }
             if (term.board().slots() > 0 && !SnapshotInstants.mayNameNext(term.state())) {
                 return Optional.empty();
+            }
+            if (!repeated) {
+                repeated = true;
+                reading = first.applyToEither(term.scheduler().fork(again), read -> read);
             }
         }
         return term.scheduler().await(reading);
