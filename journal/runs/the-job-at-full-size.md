@@ -94,3 +94,20 @@ The benchmark then ended without judging its answers. It had checked each row's 
 ## The third question
 
 **Are the followed job's answers right, how long do its lookups take, and what does the death of its sequencer at 90% add?** The stores already hold the table, so this takes the same lease for another quarter of an hour, without the verification.
+
+### Not answered: two stores died
+
+The code and the table were the same. The plan came at 24 s and the sort ended at 137 s, with no slow store this time: half of the rows at 91 s and 90% at 123 s. The merge was slower than before, and had 70% at 274 s.
+
+The sequencer was killed then, and the other server had the table **1.7 s** later. But within 20 s of that, two stores' MinIOs ran out of memory, one of them just before the kill. We started them again after three and six minutes.
+The build sorted their pieces again and was ready at 711 s. So it survived, but **what the crash adds is not known.**
+
+A store was away again afterwards. The server refused 1,353 lookups and answered 1,738, and the driver ended without a report, for a reason that we did not see before the machines went back.
+**So no run at full size has had its answers judged against the model, or its lookups timed.** Nor are there figures for commits, for the requests' price, or for an imported table.
+
+The second lease took 434 core-hours. Before the next one:
+
+- A share needs a store whose memory is bounded. MinIO passed 4 GB with only 128 requests at once.
+- The benchmark should print its lookups and judge its answers before `verify`, and its check of each commit should run wider: that took six minutes.
+- `verify` must spread over prefixes, and a 503 must not set a worker aside.
+- Writing the table takes 12 minutes on a usual host and 25 on the slowest, which a short trial did not predict. Stores that have finished should write for the others.
