@@ -800,6 +800,8 @@ class DeltaFollowingTest {
         follow();
         commit(action("add", "a", 1), action("remove", "a"));
         assertThat(column("id")).containsExactly(0, 2);
+        // As the route of a purge does, since the read did not wait for the record.
+        server.source("t").awaitRecordsOfReads();
         server.execute("t", new Clean(0L, true));
 
         assertThat(new Unerased(node, server.table("t")).imported())
