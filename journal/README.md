@@ -893,6 +893,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A test of many deletes timed out under overload](bugs/a-test-of-many-deletes-timed-out-under-overload.md)
 - [A test of the migration raced with its read](bugs/a-test-of-migration-raced-with-its-read.md)
 - [A test of priorities failed now and then](bugs/a-test-of-priorities-read-the-wrong-thread.md)
+- [A test purged before the follower's record](bugs/a-test-purged-before-the-record.md)
 - [What the history check found](bugs/bugs-found-by-history-check.md)
 - [Bugs that the simulation found](bugs/bugs-found-by-simulation.md)
 - [Most new guards against loss had no mutation](bugs/guards-against-loss-had-no-mutations.md)
