@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.s3.Refusals;
 import java.io.IOException;
@@ -49,6 +50,14 @@ class S3ThrottledReadsTest {
 
         assertThat(store.stat(THROTTLED)).map(ObjectInfo::size).contains(4L);
         assertThat(requests).hasValue(ATTEMPTS + 1);
+    }
+
+    @Test
+    void aRefusedHeadCountsAsThrottlingWhileOthersGetThrough() {
+        duringRefusal = () -> store.stat("s3://bucket/other");
+
+        assertThatThrownBy(() -> store.stat("own/throttled"))
+                .matches(failure -> StoreFault.is(StoreFault.Kind.THROTTLED, failure));
     }
 
     @Test

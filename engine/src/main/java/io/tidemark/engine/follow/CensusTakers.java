@@ -2,6 +2,7 @@ package io.tidemark.engine.follow;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.state.TableState;
@@ -24,7 +25,7 @@ record CensusTakers(NodeContext node, Workers workers, TableState state) {
 
     <R> List<R> runAll(List<? extends Task<R>> tasks) {
         TaskGroup group = new TaskGroup(Lane.UPKEEP);
-        return node.scheduler().map(tasks, atOnce(), task -> run(task, group));
+        return Groups.mapInterleaved(node.scheduler(), tasks, atOnce(), task -> run(task, group));
     }
 
     /** For results that would not fit the heap together. Threads call {@code each} together. */

@@ -1,10 +1,13 @@
 package io.tidemark.engine.job;
 
+import io.tidemark.core.Scheduler;
 import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Gatherers;
@@ -74,6 +77,19 @@ public final class Groups {
             all.add((int) ((long) i * items.size() / marked.size()), marked.get(i));
         }
         return all;
+    }
+
+    /**
+     * As {@link Scheduler#map}, for work on files in their order. Neighbours share a prefix, and S3 limits the requests to each, so
+     * the work that runs at once is {@linkplain #interleaved spread} over all of them.
+     */
+    public static <T, R> List<R> mapInterleaved(Scheduler scheduler, List<T> items, int atOnce, Function<T, R> work) {
+        List<Integer> places =
+                interleaved(IntStream.range(0, items.size()).boxed().toList(), atOnce);
+        return scheduler.map(places, atOnce, place -> Map.entry(place, work.apply(items.get(place)))).stream()
+                .sorted(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue)
+                .toList();
     }
 
     /** Cuts the items into so many consecutive stretches, and takes from those by turns. */

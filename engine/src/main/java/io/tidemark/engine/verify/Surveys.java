@@ -2,6 +2,7 @@ package io.tidemark.engine.verify;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.job.Groups;
 import io.tidemark.store.Slice;
 import java.util.List;
 import java.util.Optional;
@@ -57,7 +58,7 @@ record Surveys(Scheduler scheduler, @Nullable Surveyors workers) {
                 .flatMap(Optional::stream)
                 .toList();
         if (workers != null && !left.isEmpty()) {
-            scheduler.map(left, Math.clamp(workers.slots(), PARALLELISM, MOST_AT_ONCE), part -> {
+            Groups.mapInterleaved(scheduler, left, Math.clamp(workers.slots(), PARALLELISM, MOST_AT_ONCE), part -> {
                 tally.accept(part, workers.take(surveyOf.apply(part)));
                 return part;
             });

@@ -43,6 +43,14 @@ public final class S3Errors {
         }
     }
 
+    /** For a 503 while other reads get through. With no code it is the reply to a HEAD, which cannot say "slow down". */
+    static RuntimeException ofQueuedRead(S3Address object, String location, S3Exception reply) {
+        return codeOf(reply).isEmpty()
+                ? new StoreFault(
+                        StoreFault.Kind.THROTTLED, location, "Cannot read " + object + ": " + reply.getMessage(), reply)
+                : reply;
+    }
+
     private static StoreFault.Kind kindOf(RuntimeException failure) {
         if (failure instanceof S3Exception reply && (reply.isThrottlingException() || isKmsBusy(reply))) {
             return StoreFault.Kind.THROTTLED;

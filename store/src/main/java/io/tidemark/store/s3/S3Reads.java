@@ -184,8 +184,11 @@ final class S3Reads {
                     // The reply to a HEAD has no error code, so the status must do.
                     boolean queued = e.statusCode() == SERVICE_UNAVAILABLE
                             && System.nanoTime() - lastAnswerNanos < LONGEST_GAP_NANOS;
-                    if (!queued || !Locations.isUri(location) || System.nanoTime() - start > LONGEST_QUEUE_NANOS) {
+                    if (!queued) {
                         throw e;
+                    }
+                    if (!Locations.isUri(location) || System.nanoTime() - start > LONGEST_QUEUE_NANOS) {
+                        throw S3Errors.ofQueuedRead(object, location, e);
                     }
                 }
             }

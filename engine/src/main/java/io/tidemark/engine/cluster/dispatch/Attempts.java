@@ -2,6 +2,7 @@ package io.tidemark.engine.cluster.dispatch;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.StoreFault;
 import io.tidemark.engine.cluster.rpc.Failure;
 import java.time.Duration;
 import java.util.Collection;
@@ -54,6 +55,8 @@ final class Attempts {
         failures.remove(succeeded);
         // The server has confirmed what is reported as missing, so the other worker only had a copy.
         failures.values().removeIf(failure -> failure.toException() instanceof MissingObjectException);
+        // A store that asks for fewer requests refuses whoever comes at the wrong moment.
+        failures.values().removeIf(failure -> StoreFault.is(StoreFault.Kind.THROTTLED, failure.toException()));
         failures.forEach((seat, failure) -> seat.standing.setAside(failure, nowNanos));
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.StoreFault;
 import io.tidemark.engine.cleanup.ListUnnamed;
 import io.tidemark.engine.cluster.rpc.Failure;
 import io.tidemark.engine.cluster.rpc.Message;
@@ -55,6 +56,18 @@ class OddWorkerTest {
 
         work("cold", Failure.of(new MissingObjectException("tables/t/work/1.run")));
         work("warm", null);
+
+        assertThat(task.join().failure()).isNull();
+        assertThat(board.setAside()).isEmpty();
+    }
+
+    @Test
+    void aWorkerIsNotBlamedForAStoreThatAsksForFewerRequests() {
+        join("refused", "lucky");
+        CompletableFuture<Result> task = submit();
+
+        work("refused", Failure.of(StoreFault.ofRead(StoreFault.Kind.THROTTLED, "s3://lake/0.parquet", "SlowDown")));
+        work("lucky", null);
 
         assertThat(task.join().failure()).isNull();
         assertThat(board.setAside()).isEmpty();
