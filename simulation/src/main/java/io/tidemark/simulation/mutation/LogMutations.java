@@ -138,6 +138,48 @@ final class LogMutations {
                                     "fence = tried; confirmedNanos = scheduler.nanoTime();"))
                     .shownBy("TermsTest#aNewSegmentDoesNotSpare*"),
             new Mutation(
+                            "gap-until-checked",
+                            "A sequencer's gap lasts until a try has used the witness's answer",
+                            "Let the question end it",
+                            new Edit(
+                                    "TermWriter",
+                                    "return confirm(names).map(stored -> {",
+                                    "confirmedNanos = startNanos; return confirm(names).map(stored -> {"))
+                    .shownBy("TermsTest#aFailedRequest*"),
+            new Mutation(
+                            "witness-failed",
+                            "A look at the log's own witness that fails is no answer",
+                            "Take it for no entry",
+                            new Edit(
+                                    "LossCheck",
+                                    "scheduler.await(near)",
+                                    "scheduler.await(near.exceptionally(_ -> Optional.of(0L)))"))
+                    .shownBy("TermsTest#aFailedLook*"),
+            new Mutation(
+                            "witness-overdue",
+                            "A look at the log's own witness that is overdue is no answer",
+                            "Take it for no entry",
+                            new Edit(
+                                    "LossCheck",
+                                    "scheduler.await(near)",
+                                    "(scheduler.awaitDone(near, WITNESS_WAIT) ? scheduler.await(near) : Optional.of(0L))"))
+                    .shownBy("TermsTest#anOverdueLook*"),
+            new Mutation(
+                            "ballot-witnessed",
+                            "A successor asks the witness beside its ballot",
+                            "Go by what it had read before",
+                            new Edit("TermWriter", "losses.reachAtLeast(witnessed.getAsLong());", ""))
+                    .shownBy("TermsTest#aSuccessorWaits*"),
+            new Mutation(
+                            "gap-witnessed",
+                            "A reader waits for the witness after a gap",
+                            "Only ask",
+                            new Edit(
+                                    "TermReader",
+                                    "scheduler.since(startNanos)); awaitWitnesses.run();",
+                                    "scheduler.since(startNanos));"))
+                    .shownBy("TermsTest#aReaderAfterAGap*"),
+            new Mutation(
                             "term-noted",
                             "A log by terms whose slot is not the one in a server's note is damaged",
                             "Go by the slot's number",

@@ -372,6 +372,66 @@ class TermsTest {
     }
 
     @Test
+    void anOverdueLookAtTheWitnessIsNoAnswer() {
+        tell(first -> {
+            new Server().lead();
+            scheduler.sleep(Duration.ofSeconds(1));
+            lose(".*(ballot|opening).*");
+            first.slowDownLooksAtTheWitness();
+
+            assertThatThrownBy(() -> first.record("lost")).hasMessageContaining("unknown");
+            assertThatThrownBy(new Server()::read).isInstanceOf(DamagedObjectException.class);
+        });
+    }
+
+    @Test
+    void aSuccessorWaitsForAWitnessThatIsSlowOrFails() {
+        tell(first -> {
+            Server second = new Server();
+            Head seen = second.timeline.freshAndWhole();
+            first.record("lost");
+            scheduler.sleep(REQUEST.multipliedBy(2));
+            lose(".*-slot-2.*");
+            second.before("list witness/.*", () -> {
+                throw ErrorCode.UNAVAILABLE.error("Slow down");
+            });
+            second.slowDownLooksAtTheWitness();
+
+            assertThatThrownBy(() -> Sequencer.takeOver(second.timeline, scheduler, seen, "successor"))
+                    .isInstanceOf(DamagedObjectException.class);
+            assertThat(names(".*opening.*")).isEmpty();
+        });
+    }
+
+    /** The entry of the reader's next slot has been tidied away, so only a listing shows the loss. */
+    @Test
+    void aReaderAfterAGapWaitsForASlowWitness() {
+        tell(first -> {
+            Server reader = new Server().loaded();
+            first.record("lost");
+            first.record("lost too");
+            scheduler.sleep(Duration.ofSeconds(1));
+            lose(".*-slot-[23].*|" + names("witness/t/.*").get(1));
+            reader.slowDownLooksAtTheWitness();
+
+            assertThatThrownBy(reader::read).isInstanceOf(DamagedObjectException.class);
+        });
+    }
+
+    @Test
+    void oneStalledLookAtTheWitnessHoldsUpNoCommitOrRead() {
+        tell(first -> {
+            Server reader = new Server().loaded();
+            scheduler.sleep(Duration.ofSeconds(1));
+            List.of(first, reader)
+                    .forEach(server -> server.before("list witness/.*", () -> scheduler.sleep(Duration.ofMinutes(1))));
+
+            assertThat(timeOf(() -> first.record("kept"))).isLessThan(Duration.ofMillis(400));
+            assertThat(timeOf(reader::read)).isLessThan(Duration.ofMillis(400));
+        });
+    }
+
+    @Test
     void aBlankBucketIsNoLog() {
         tell(first -> {
             Server reader = new Server().loaded();
@@ -538,6 +598,12 @@ class TermsTest {
             before("put .*opening.*b", () -> requestsLeft = 0);
             scheduler.start(this::lead);
             scheduler.sleep(REQUEST.multipliedBy(20));
+        }
+
+        void slowDownLooksAtTheWitness() {
+            for (int look = 0; look < 9; look++) {
+                before("list witness/.*", () -> scheduler.sleep(Duration.ofSeconds(2)));
+            }
         }
 
         Sequencer sequencer() {

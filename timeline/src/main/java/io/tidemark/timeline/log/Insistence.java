@@ -27,8 +27,8 @@ public record Insistence(Scheduler scheduler, CompletableFuture<?> ended) {
     }
 
     /** Sends another copy of an overdue request, at ever longer intervals. All are the same, so any answer will do. */
-    public Optional<Boolean> firstAnswer(Duration firstLimit, Supplier<Optional<Boolean>> request) {
-        CompletableFuture<Optional<Boolean>> first = scheduler.fork(request);
+    public <T> Optional<T> firstAnswer(Duration firstLimit, Supplier<Optional<T>> request) {
+        CompletableFuture<Optional<T>> first = scheduler.fork(request);
         for (Duration limit = firstLimit; !scheduler.awaitDone(first, limit); limit = limit.multipliedBy(2)) {
             if (ended.isDone()) {
                 return Optional.empty();

@@ -1,6 +1,7 @@
 package io.tidemark.timeline.log;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.timeline.log.SlotNotes.Note;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +22,8 @@ public final class LossCheck {
     /** A reader that has seen the end more lately than this can only have missed what was lost as soon as it was written. */
     public static final Duration GAP = Duration.ofSeconds(1);
 
-    /** Reads go on while the witness's store is away. */
-    public static final Duration WITNESS_WAIT = Duration.ofMillis(500);
+    /** For what a log can do without: a witness in another store, or the server's own disk. */
+    private static final Duration WITNESS_WAIT = Duration.ofMillis(500);
 
     /** One round of watching a sequencer that is silent, with its waits for the ping and the witness. */
     private static final Duration LONGEST_STEP = Duration.ofSeconds(3);
@@ -162,19 +164,34 @@ public final class LossCheck {
         return hasWitness;
     }
 
-    /** For a sequencer. Starts to ask all witnesses, and does without that of another store if it is away. */
-    public LongSupplier askHighestWitnessed() {
-        CompletableFuture<Long> witnessed = scheduler.fork(log.witness()::highest);
-        CompletableFuture<Long> near =
-                separateStore ? scheduler.fork(log.nearWitness()::highest) : CompletableFuture.completedFuture(0L);
-        return () -> Math.max(
-                scheduler.await(near),
-                scheduler.awaitDone(witnessed, WITNESS_WAIT) && !(separateStore && witnessed.isCompletedExceptionally())
-                        ? scheduler.await(witnessed)
-                        : 0);
+    /** For a sequencer, as {@link #lookAtAll}. */
+    public LongSupplier askHighestWitnessed(Insistence insistence) {
+        return lookAtAll(insistence, Witness::highest);
     }
 
-    private void ask(Witness witness) {
+    /** For a reader, as {@link #lookAtAll}. Starts to ask, unless it has seen the end lately. */
+    public Runnable askIfAfterAGap() {
+        return isAfterAGap()
+                ? lookAtAll(new Insistence(scheduler, new CompletableFuture<>()), this::ask)::getAsLong
+                : () -> {};
+    }
+
+    /**
+     * The witness in the log's own store must answer, so an overdue look gets another beside it. One in another store only shows
+     * that the log's store has lost every record, and is not waited for long.
+     */
+    private LongSupplier lookAtAll(Insistence insistence, ToLongFunction<Witness> look) {
+        CompletableFuture<Optional<Long>> near = scheduler.fork(() ->
+                insistence.firstAnswer(Insistence.OVERDUE, () -> Optional.of(look.applyAsLong(log.nearWitness()))));
+        CompletableFuture<Long> far = separateStore
+                ? scheduler.fork(() -> look.applyAsLong(log.witness()))
+                : CompletableFuture.completedFuture(0L);
+        return () -> Math.max(
+                scheduler.await(near).orElseThrow(() -> ErrorCode.UNAVAILABLE.error("The sequencer has stopped")),
+                scheduler.awaitDone(far, WITNESS_WAIT) && !far.isCompletedExceptionally() ? scheduler.await(far) : 0);
+    }
+
+    private long ask(Witness witness) {
         OptionalLong highest = witness.newest();
         highest.ifPresent(this::reachAtLeast);
         if (highest.isPresent()) {
@@ -182,6 +199,7 @@ public final class LossCheck {
         } else {
             missedWitness = true;
         }
+        return highest.orElse(0);
     }
 
     public boolean isWithin(@Nullable Long nanos, Duration period) {

@@ -248,14 +248,14 @@ public final class NumberedReader implements SlotReader {
         if (!losses.isAfterAGap()) {
             return;
         }
-        CompletableFuture<?> witnessed = losses.askWitness();
+        Runnable awaitWitnesses = losses.askIfAfterAGap();
         // The log of a resting table is all but empty, and no sequencer tells of its end.
         boolean resting = known.state().leader().asleep();
         CompletableFuture<?> listed =
                 resting ? scheduler.start(() -> listSlotsAfter(known)) : CompletableFuture.completedFuture(true);
         log.distrustCheckpointedSlots(known.slot());
         scheduler.await(listed);
-        scheduler.awaitDone(witnessed, LossCheck.WITNESS_WAIT);
+        awaitWitnesses.run();
     }
 
     /**

@@ -304,7 +304,7 @@ final class NumberedWriter implements SlotWriter {
 
     /** If the log had come so far, the slot is not this sequencer's. */
     private boolean hadReached(long slot) {
-        LongSupplier witnessed = losses.askHighestWitnessed();
+        LongSupplier witnessed = losses.askHighestWitnessed(insistence);
         return log.exists(slot + 1) || witnessed.getAsLong() >= slot;
     }
 

@@ -123,14 +123,13 @@ public final class TermReader implements SlotReader {
         long promisedInstant = view.promisedInstant();
         long promised = losses.mustReach();
         CompletableFuture<Optional<Vouch>> word = view.askSequencer(from, !isQuick());
-        CompletableFuture<?> witnessed =
-                losses.isAfterAGap() ? losses.askWitness() : CompletableFuture.completedFuture(true);
+        Runnable awaitWitnesses = losses.askIfAfterAGap();
         Supplier<Boolean> nextIsWitnessed = askAbout(from.slot() + 1);
         Top top = top();
         Head end = top.isClosed() && top.end() <= from.slot()
                 ? from
                 : vouchedEnd(from, top, word, scheduler.since(startNanos));
-        scheduler.awaitDone(witnessed, LossCheck.WITNESS_WAIT);
+        awaitWitnesses.run();
         if (end != null) {
             var unused = nextIsWitnessed.get();
         }

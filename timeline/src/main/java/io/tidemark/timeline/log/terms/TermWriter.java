@@ -93,7 +93,7 @@ public final class TermWriter implements SlotWriter {
         Pair ballot = new Segment(term, 0, Kind.BALLOT, 0).fence();
         return insistence
                 .persistently(() -> {
-                    LongSupplier witnessed = losses.askHighestWitnessed();
+                    LongSupplier witnessed = losses.askHighestWitnessed(insistence);
                     put(ballot, Fence.blank());
                     losses.reachAtLeast(witnessed.getAsLong());
                     long promised = losses.mustReach();
@@ -156,8 +156,9 @@ public final class TermWriter implements SlotWriter {
                     put(names, bytes);
                     long startNanos = scheduler.nanoTime();
                     // In a gap another server may have taken over, and the store may have lost its whole term.
-                    LongSupplier witnessed =
-                            losses.isWithin(confirmedNanos, LossCheck.GAP) ? () -> 0 : losses.askHighestWitnessed();
+                    LongSupplier witnessed = losses.isWithin(confirmedNanos, LossCheck.GAP)
+                            ? () -> 0
+                            : losses.askHighestWitnessed(insistence);
                     return confirm(names).map(stored -> {
                         boolean sound = stored && !hidesALoss(names, witnessed.getAsLong() >= slot);
                         // Only now, since a try that fails must leave the gap to the next.
