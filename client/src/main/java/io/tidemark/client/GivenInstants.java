@@ -78,6 +78,13 @@ final class GivenInstants {
                         current.tableId(), Math.max(sighted, current.highest().get()));
     }
 
+    /** For a commit whose call identified the table. A later call with the same request id must not pass for a copy of it. */
+    synchronized void sight(String tableId, long instant) {
+        if (sighted != 0 && current.tableId().equals(tableId)) {
+            sighted = Math.max(sighted, instant);
+        }
+    }
+
     synchronized void forgetSight() {
         sighted = 0;
     }

@@ -27,11 +27,16 @@ final class LastSeen implements Supplier<Map<String, String>> {
         }
     }
 
-    record Sight(String id, long instant) {}
+    record Sight(String id, long instant) {
+        String header() {
+            return id + ":" + instant;
+        }
+    }
 
     private final Table table;
     private final Subject subject;
     private @Nullable Sight first;
+    private @Nullable Sight tried;
     private boolean remembers;
     private boolean attempted;
 
@@ -47,6 +52,13 @@ final class LastSeen implements Supplier<Map<String, String>> {
         this.remembers = true;
     }
 
+    /** For a commit that begins again. A copy of its first attempt may have reached an earlier table, which only the server knows. */
+    static LastSeen afterTrying(Table table, Sight tried) {
+        LastSeen again = new LastSeen(table, Subject.TABLE);
+        again.tried = tried;
+        return again;
+    }
+
     @Override
     public Map<String, String> get() {
         Sight now = remembers && !attempted ? Objects.requireNonNull(first) : look();
@@ -60,15 +72,21 @@ final class LastSeen implements Supplier<Map<String, String>> {
         attempted = true;
         // The call stays with the table that it first saw, even if another has taken its name.
         String seen = first.id() + ":" + now.instant();
+        if (tried != null && !tried.id().equals(first.id())) {
+            return Map.of(Call.SEEN, seen, Call.FIRST_SEEN, tried.header());
+        }
         // A setting that someone has put back looks unchanged from here, so the server must look at the log.
-        return repeat
-                ? Map.of(Call.SEEN, seen, Call.FIRST_SEEN, first.id() + ":" + first.instant())
-                : Map.of(Call.SEEN, seen);
+        return repeat ? Map.of(Call.SEEN, seen, Call.FIRST_SEEN, first.header()) : Map.of(Call.SEEN, seen);
     }
 
     private Sight look() {
         TableSpec spec = table.spec();
         return new Sight(spec.id(), spec.instant());
+    }
+
+    /** Of the table that the attempts named. */
+    String tableId() {
+        return Objects.requireNonNull(first).id();
     }
 
     /** Whether the call found what it is about, and so got as far as an attempt. */

@@ -318,17 +318,18 @@ public final class Table {
     private CommitOutcome commitFiles(String requestId, ObjectNode body) {
         Call commit = commitCall(requestId, body).asLengthy();
         LastSeen.Sight earlier = given.lastSight();
-        if (earlier != null) {
-            try {
-                return outcome(requestId, commit.seeing(new LastSeen(this, earlier)));
-            } catch (TidemarkException e) {
-                // Such an attempt has changed nothing, and what it remembered may be of an earlier table of the name.
-                if (e.code() != ErrorCode.NOT_FOUND && !faultsWhatWasSeen(e)) {
-                    throw e;
-                }
-            }
+        if (earlier == null) {
+            return outcome(requestId, commit, new LastSeen(this, LastSeen.Subject.TABLE));
         }
-        return outcome(requestId, commit.seeing(new LastSeen(this, LastSeen.Subject.TABLE)));
+        try {
+            return outcome(requestId, commit, new LastSeen(this, earlier));
+        } catch (TidemarkException e) {
+            // What it remembered may be of an earlier table of the name.
+            if (e.code() != ErrorCode.NOT_FOUND && !faultsWhatWasSeen(e)) {
+                throw e;
+            }
+            return outcome(requestId, commit, LastSeen.afterTrying(this, earlier));
+        }
     }
 
     private static boolean faultsWhatWasSeen(TidemarkException e) {
@@ -337,6 +338,14 @@ public final class Table {
 
     private Call commitCall(String requestId, ObjectNode body) {
         return Call.post(path + "/commits", body.put("request_id", requestId));
+    }
+
+    private CommitOutcome outcome(String requestId, Call commit, LastSeen seen) {
+        CommitOutcome outcome = outcome(requestId, commit.seeing(seen));
+        if (outcome instanceof CommitOutcome.Done done) {
+            given.sight(seen.tableId(), done.instant());
+        }
+        return outcome;
     }
 
     private CommitOutcome outcome(String requestId, Call commit) {

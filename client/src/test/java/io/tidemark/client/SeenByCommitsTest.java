@@ -70,7 +70,7 @@ class SeenByCommitsTest {
 
             assertThat(client.table("t").register("b", FILES)).isInstanceOf(CommitOutcome.Unknown.class);
 
-            assertThat(server.seen).containsExactly("t:1", "t:1", "t:2");
+            assertThat(server.seen).containsExactly("t:1", "t:70", "t:2");
         }
     }
 

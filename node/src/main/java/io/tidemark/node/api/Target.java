@@ -57,19 +57,40 @@ record Target(
     }
 
     static Target of(Server server, Exchange exchange) {
+        return of(server, exchange, read(server, exchange));
+    }
+
+    /**
+     * For a commit whose first attempt named an earlier table than this one does. It was told that the earlier one is gone, but a proxy
+     * may have sent another copy before that.
+     */
+    static Optional<Target> afterAnEarlierTable(Server server, Exchange exchange, String requestId) {
+        if (!(parsed(exchange, FIRST_HEADER).orElse(null) instanceof Matcher first)
+                || parsed(exchange, HEADER)
+                        .filter(seen -> !seen.group(1).equals(first.group(1)))
+                        .isEmpty()) {
+            return Optional.empty();
+        }
+        TableState table = read(server, exchange);
+        long seen = instantIn(HEADER, exchange.header(HEADER).orElseThrow(), table);
+        server.refuseIfCommittedEarlier(table, requestId, first.group(1), Long.parseLong(first.group(2)));
+        return Optional.of(new Target(server, table, seen, null, new Sender(exchange, seen)));
+    }
+
+    private static Optional<Matcher> parsed(Exchange exchange, String header) {
+        return exchange.header(header).map(FORM::matcher).filter(Matcher::matches);
+    }
+
+    private static TableState read(Server server, Exchange exchange) {
         TableState table = CurrentTable.asRead(server, Paths.table(exchange));
         if (table.following() != null
-                && exchange.header(HEADER)
-                                .map(FORM::matcher)
-                                .filter(Matcher::matches)
-                                .orElse(null)
-                        instanceof Matcher seen
+                && parsed(exchange, HEADER).orElse(null) instanceof Matcher seen
                 && Long.parseLong(seen.group(2)) > table.instant()) {
             // A read on another server may have named it.
             server.source(table).awaitRecord(Long.parseLong(seen.group(2)));
             table = server.table(table.name());
         }
-        return of(server, exchange, table);
+        return table;
     }
 
     /** From {@link Server#tableInOwnTerm}. Only a fresh state can show that the headers are wrong. */

@@ -27,6 +27,7 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -183,6 +184,10 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
     }
 
     private NewPartitions.Taken commitAsSeen(Exchange exchange, Commit commit) {
+        Optional<Target> next = Target.afterAnEarlierTable(server, exchange, commit.requestId());
+        if (next.isPresent()) {
+            return commitTo(partitions(exchange), next.get(), commit);
+        }
         return Target.inOwnTerm(server, exchange)
                 .flatMap(target -> writing(
                         target,

@@ -421,7 +421,7 @@ paths:
       summary: Commit parts and files atomically
       description: After a 503 or no reply the outcome is unknown. Repeat the request with the same request_id.
         The table's sequencer marks its replies, here and to getSpec, with the header Tidemark-Sequencer.
-      parameters: [{$ref: "#/components/parameters/seen"}]
+      parameters: [{$ref: "#/components/parameters/seen"}, {$ref: "#/components/parameters/firstSeen"}]
       requestBody:
         required: true
         content:
@@ -1042,7 +1042,7 @@ components:
     firstSeen:
       name: Tidemark-First-Seen
       in: header
-      description: In a repeat, the Tidemark-Seen of the first attempt. The repeat is refused if it would undo a later setting.
+      description: In a repeat, the Tidemark-Seen of the first attempt. The repeat is refused if it would undo a later setting, or if it is a commit that an earlier table of the name took.
       schema: {type: string}
   responses:
     Upkeep:

@@ -113,7 +113,7 @@ record ForerunnerRequests(Storage node) {
     void refuseLateCopy(HostedTable table, String requestId) {
         List<Saved> earlier = before(table.known());
         OptionalLong knownUntil = earlier.stream()
-                .filter(saved -> knows(saved.ledger(), requestId))
+                .filter(saved -> instantIn(saved.ledger(), requestId).isPresent())
                 .filter(saved -> node.store().stat(saved.location()).isPresent())
                 .mapToLong(saved -> until(saved.location()))
                 .max();
@@ -131,6 +131,19 @@ record ForerunnerRequests(Storage node) {
                     "Invalid request_id '" + requestId + "': a dropped table of this name committed it, so this may be"
                             + " a late copy that would bring old rows back. If it is not, give another id or send Tidemark-Seen.");
         }
+    }
+
+    /** A job that reuses its ids has seen its last run's commit, so only a later one can be a copy of this call. */
+    void refuseIfCommitted(TableState table, String requestId, String earlierId, long afterInstant) {
+        before(table).stream()
+                .filter(saved -> saved.location().startsWith(prefix(table.name(), earlierId)))
+                .flatMapToLong(saved -> instantIn(saved.ledger(), requestId).stream())
+                .filter(instant -> instant > afterInstant)
+                .findAny()
+                .ifPresent(instant -> {
+                    throw ErrorCode.NOT_FOUND.error("The table with id " + earlierId + " committed '" + requestId
+                            + "' at instant " + instant + ". It is gone, and another has its name");
+                });
     }
 
     /** The first copy to get here decides for all, or a retry could be refused while that copy loads and then commits. */
@@ -178,10 +191,14 @@ record ForerunnerRequests(Storage node) {
     }
 
     private static String prefix(TableState table) {
-        return FOLDER + table.name() + "/" + table.id() + "-";
+        return prefix(table.name(), table.id());
     }
 
-    private static boolean knows(Ledger ledger, String requestId) {
-        return ledger.judge(new Ledger.Claim(requestId, List.of(), List.of())).isPresent();
+    private static String prefix(String name, String id) {
+        return FOLDER + name + "/" + id + "-";
+    }
+
+    private static OptionalLong instantIn(Ledger ledger, String requestId) {
+        return ledger.judge(new Ledger.Claim(requestId, List.of(), List.of()));
     }
 }

@@ -396,6 +396,11 @@ public final class Server implements AutoCloseable {
         forerunners.refuseLateCopy(tables.hosted(table.id()), requestId);
     }
 
+    /** For a commit that was first sent to an earlier table of the name, which its client had seen at that instant. */
+    public void refuseIfCommittedEarlier(TableState table, String requestId, String earlierId, long seen) {
+        forerunners.refuseIfCommitted(table, requestId, earlierId, seen);
+    }
+
     /** What a purge cannot tell yet. */
     public Stream<Unerased.Holder> unerasedUntilMigrated(TableState table) {
         return host.migrations().unerased(host.node(), table);
