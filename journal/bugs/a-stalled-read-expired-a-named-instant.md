@@ -7,7 +7,12 @@
 **Fix.** A step that reads can name is read once more on the sequencer, past the cache, and the first answer counts.
 We first only waited for the stalled request. `OutrunFollowerTest.aRequestThatWasLostInAnOutageHoldsUpNoRead` rightly failed on that.
 
-**What stays.** Any other reason to give a worker a step that another server's read has taken has the same effect, such as a sequencer with a smaller heap. The cure is one order of files for both ways, so that a worker's step keeps its name. Only the seeds guard the fix: it has no story and no mutation yet.
+**The cure.** That left every other reason to give a worker such a step, such as a sequencer with a smaller heap. We expected to need one order of files for both ways, and found that they had it: both take the reader's difference as it comes. Only a file with a row that lives again gets another id, and no read takes that step.
+So a worker's step now keeps its name. A stalled step goes to a worker again, and is read once more only if there is none. `UnrecordedSnapshotsTest.oneWhoseReadStalls…` has both cases, with the mutations `name-by-worker` and `follow-second-read`.
+
+## Two restarts in one backlog
+
+A restart skips to the clock, so the snapshots of a backlog are recorded beyond their names, and each keeps its former name. Reads then name the rest of the backlog anew. After a second restart a snapshot had two former names, and kept only the later one. It now keeps all that are within reach: `SnapshotInstantsTest.restartsInTheMiddleOfABacklog…`.
 
 ## Two more seeds, where the check was wrong
 

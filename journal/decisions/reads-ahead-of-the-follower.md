@@ -42,7 +42,7 @@ A client may read a reply's instant again on any server, as page tokens do.
 | **Compute it** | Chosen. |
 
 The first design had an anchor in the state, which the sequencer closes and reopens by records. None of that is needed. The anchor is the last snapshot. The one that is n commits later gets an instant in the nth block of 4,096 after it, and a checksum of its list picks the place in the block.
-The checksum is for a source that is put back to a backup, and so counts again. If that happens within the second before a record, two snapshots share an instant with a chance of one in 1,024. That is the one rule here that rests on chance.
+The checksum is for a source that is put back to a backup, and so counts again. Two checksums meet once in 1,024 times, and [the sequencer keeps those apart](../bugs/two-snapshots-had-one-instant.md).
 
 - Other records pass those instants by.
 - A snapshot that cannot be recorded there goes beyond all that reads can have named, which is 1,024 blocks.

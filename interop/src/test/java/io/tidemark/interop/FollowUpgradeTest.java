@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
@@ -20,13 +21,16 @@ import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.iceberg.follow.IcebergSources;
 import io.tidemark.interop.source.RestCatalogServer;
+import io.tidemark.interop.source.SourceFiles;
 import io.tidemark.migrate.AllMigrations;
 import io.tidemark.store.FolderStore;
 import io.tidemark.store.ImportPolicy;
@@ -37,15 +41,19 @@ import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.TableHeader;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.PartitionSpec;
@@ -65,6 +73,7 @@ import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +89,7 @@ class FollowUpgradeTest {
 
     private final AtomicReference<Server> reached = new AtomicReference<>();
     private volatile boolean upgraded;
+    private volatile boolean appliesAllDeletes;
     private volatile int agreedLevel = FeatureLevel.NEWEST;
 
     @ParameterizedTest
@@ -108,11 +118,7 @@ class FollowUpgradeTest {
             agreedLevel = FeatureLevel.NEWEST;
             await().until(() -> server.table("parcels").header().level() == FeatureLevel.NEWEST);
 
-            List<Object> depots = new ArrayList<>();
-            try (Answer answer = server.reader("parcels").scan(ReadOptions.LATEST)) {
-                answer.forEachRemaining(row -> depots.add(row[0]));
-            }
-            assertThat(depots).containsExactly("LHR", "LHR");
+            assertThat(depotsAt(server, null)).containsExactly("LHR", "LHR");
             assertThat(server.table("parcels").snapshots().containsKey(first)).isEqualTo(kept);
         });
     }
@@ -169,6 +175,70 @@ class FollowUpgradeTest {
                             .instantOf(source.currentSnapshot().snapshotId()))
                     .isPositive();
         });
+    }
+
+    /** A migration that has been refused is tried again only after ten seconds, so one case does without. */
+    @ParameterizedTest
+    @CsvSource({"-0.0, 0.0, true", "NaN, NaN, false"})
+    void rowsThatADeleteByZeroOrNaNTookAreNeverMissingFromAnAnswer(double deleted, double kept, boolean risesEarly)
+            throws IOException {
+        agreedLevel = FeatureLevel.LEAST;
+        followTwoFiles("", "LHR", (server, source) -> {
+            source.updateSpec().removeField("depot").commit();
+            source.updateSchema().addColumn("x", Types.DoubleType.get()).commit();
+            source.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+            SourceFiles files = new SourceFiles(source);
+            DataFile data = files.data(List.of(new Object[] {"a", kept}, new Object[] {"b", 1.5}));
+            source.newAppend().appendFile(data).commit();
+            ToLongFunction<Double> delete = x -> {
+                source.newRowDelta()
+                        .addDeletes(files.equalityDeletes(data, List.of("x"), List.<Object[]>of(new Object[] {x})))
+                        .commit();
+                server.source("parcels").catchUp();
+                return server.table("parcels").snapshots().lastKey();
+            };
+            long sound = delete.applyAsLong(1.5);
+            assertThat(depotsAt(server, null)).containsExactly("a");
+
+            appliesAllDeletes = true;
+            long wrong = delete.applyAsLong(deleted);
+            appliesAllDeletes = false;
+
+            assertThatThrownBy(() -> depotsAt(server, null))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_READY)
+                    .hasMessageContainingAll("0.5.0", "zero or NaN", "Rewrite");
+            if (risesEarly) {
+                agreedLevel = FeatureLevel.NEWEST;
+                await().during(Duration.ofSeconds(2))
+                        .until(() -> server.table("parcels").header().level() == FeatureLevel.LEAST);
+                agreedLevel = FeatureLevel.LEAST;
+            }
+
+            source.newRewrite()
+                    .validateFromSnapshot(source.currentSnapshot().snapshotId())
+                    .deleteFile(data)
+                    .addFile(files.data(List.<Object[]>of(new Object[] {"a", kept})))
+                    .commit();
+            server.source("parcels").catchUp();
+            for (int level : List.of(FeatureLevel.LEAST, FeatureLevel.NEWEST)) {
+                agreedLevel = level;
+                await().atMost(Duration.ofMinutes(1))
+                        .until(() -> server.table("parcels").header().level() == level);
+                assertThat(depotsAt(server, null)).containsExactly("a");
+                assertThat(depotsAt(server, sound)).containsExactly("a");
+                assertThatThrownBy(() -> depotsAt(server, wrong))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
+            }
+        });
+    }
+
+    private static List<Object> depotsAt(Server server, @Nullable Long instant) {
+        List<Object> depots = new ArrayList<>();
+        try (Answer answer = server.reader("parcels")
+                .scan(instant == null ? ReadOptions.LATEST : ReadOptions.LATEST.withAt(instant))) {
+            answer.forEachRemaining(row -> depots.add(row[0]));
+        }
+        return depots;
     }
 
     private void followTwoFiles(String fieldId, String inFile, BiConsumer<Server, Table> afterUpgrade)
@@ -269,7 +339,19 @@ class FollowUpgradeTest {
             SourceReader reader = sources.reader(layout, store, scheduler, cache);
             return (SourceReader) Proxy.newProxyInstance(
                     getClass().getClassLoader(), new Class<?>[] {SourceReader.class}, (_, method, arguments) -> {
-                        Object result = method.invoke(reader, arguments);
+                        if (appliesAllDeletes && method.getName().equals("inspect")) {
+                            return new ParquetFiles(store, scheduler, cache)
+                                    .inspect(
+                                            ((SourceFile) arguments[0]).location(),
+                                            (io.tidemark.format.schema.Schema) arguments[1],
+                                            new Binding(true, Map.of()));
+                        }
+                        Object result;
+                        try {
+                            result = method.invoke(reader, arguments);
+                        } catch (InvocationTargetException e) {
+                            throw e.getCause();
+                        }
                         return result instanceof ParquetSource file && !upgraded ? withoutConstants(file) : result;
                     });
         }

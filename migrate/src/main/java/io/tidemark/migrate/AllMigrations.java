@@ -38,6 +38,7 @@ public final class AllMigrations implements Migrations {
             Term term = leadership.term();
             MisboundFiles.bindAgain(leadership);
             LostDefaults.expire(leadership);
+            UnclearDeletes.expire(leadership);
             StrayReceipts.moveToMainStore(term);
             new OldTimeUnits(term.node()).noteIfSound(term);
             new ForgottenOriginals(term.node(), term.state()).list(leadership.imports());
@@ -51,9 +52,8 @@ public final class AllMigrations implements Migrations {
 
     @Override
     public SourceDoubts doubts(Storage node, SourceDoubts.Means means) {
-        return new GuessedZones(
-                means,
-                new MisboundFiles(means, new LostDefaults(means, new InheritedDeletes(node.scheduler(), means))));
+        SourceDoubts ofDeletes = new UnclearDeletes(node, means, new InheritedDeletes(node.scheduler(), means));
+        return new GuessedZones(means, new MisboundFiles(means, new LostDefaults(means, ofDeletes)));
     }
 
     @Override

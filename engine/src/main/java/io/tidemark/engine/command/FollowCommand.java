@@ -8,6 +8,7 @@ import io.tidemark.engine.follow.Follower;
 import io.tidemark.timeline.change.FollowingBegun;
 import io.tidemark.timeline.state.SourceName;
 import java.time.Duration;
+import java.util.Map;
 
 /** The commands of a followed table. See {@link Follower#catchUp} for their errors. */
 @JsonSubTypes({
@@ -86,6 +87,22 @@ public interface FollowCommand extends Command {
             }
             leader.follower().expireIfRemoved(location);
             return leader.term().state().instant();
+        }
+    }
+
+    /** See {@link Follower#giveNames}. It writes nothing. */
+    @Since(6)
+    record AskForNames(Map<Long, String> wanted) implements SequencerRequest<AskForNames.Leave> {
+        public record Leave(@JsonValue boolean given) {}
+
+        @Override
+        public Leave answer(Leadership leader) {
+            return new Leave(leader.follower().giveNames(wanted));
+        }
+
+        @Override
+        public Class<Leave> replyType() {
+            return Leave.class;
         }
     }
 

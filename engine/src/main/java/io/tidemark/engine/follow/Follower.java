@@ -86,6 +86,7 @@ public final class Follower {
     private final SourceChecks checks;
     private final ReusedNames reusedNames;
     private final OutdatedSnapshots outdated;
+    private final GivenNames names = new GivenNames();
     private final FileRoom room;
     private final Rhythm rhythm;
     private final BooleanSupplier hasName;
@@ -380,6 +381,21 @@ public final class Follower {
         }
     }
 
+    /** See {@link GivenNames#giveToARead}. */
+    public boolean giveNames(Map<Long, String> wanted) {
+        return names.giveToARead(term.state(), wanted);
+    }
+
+    /** Returns once all that the follower had begun has been recorded or has failed. */
+    public void awaitRound(Duration patience) {
+        awaitDone(runs.next(), patience);
+    }
+
+    /** For earlier snapshots, by their instants, that may differ from the source. */
+    public void expireUnconfirmed(Set<Long> snapshots) {
+        checks.expire(snapshots);
+    }
+
     /** A verification has found that this instant differs from the source. */
     public void doubt(long instant) {
         checks.doubt(instant);
@@ -535,7 +551,11 @@ public final class Follower {
     private SourceHead reach(SourceHead found) {
         if (mirror == null) {
             mirror = new Mirror(
-                    term, room, outdated, () -> progressNanos = term.scheduler().nanoTime());
+                    term,
+                    room,
+                    outdated,
+                    names,
+                    () -> progressNanos = term.scheduler().nanoTime());
         }
         SourceHead head = withExactPaths(mirror, found);
         Following.Notes notes = new Following.Notes(head.memory(), head.unreadable());

@@ -51,13 +51,13 @@ final class Mirror {
     /** Whether the source's cleanup took every snapshot of the last try, up to the newest. */
     private boolean outrun;
 
-    Mirror(Term term, FileRoom room, OutdatedSnapshots outdated, Runnable noteProgress) {
+    Mirror(Term term, FileRoom room, OutdatedSnapshots outdated, GivenNames names, Runnable noteProgress) {
         this.outdated = outdated;
         this.term = term;
         this.workers = new Workers(term, noteProgress);
         this.passing = new PassingOver(term.node().store(), term.scheduler(), this::retention);
         Footers footers = new Footers(term, workers);
-        this.recorder = new Recorder(term, room, workers, footers, passing::confirm);
+        this.recorder = new Recorder(term, room, workers, footers, names, passing::confirm);
         this.reconciler = new Reconciler(term, room, workers, footers, recorder, outdated);
     }
 

@@ -25,14 +25,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives one server's reads the snapshots that a table's log still lacks. It takes the follower's own {@link PlainSteps}, and
- * applies their records to a state that is never stored. It makes no write and needs no other node. Safe to share.
+ * applies their records to a state that is never stored. It makes no write and needs no worker. Safe to share.
  */
 public final class Overlay {
     private static final int STEPS_READ_AT_ONCE = 32;
@@ -44,14 +49,18 @@ public final class Overlay {
     /** Instants must stay behind the sequencer's clock too. */
     private static final Duration CLOCK_MARGIN = Duration.ofSeconds(5);
 
+    /** Reads go on while a table has no sequencer. The question is then repeated until the next one has it. */
+    private static final Duration WAIT_FOR_NAMES = Duration.ofMillis(500);
+
     /** @param after the instant of the snapshot before, which stands for all the files that the step finds */
-    private record Key(long after, long toId, String toListing, String layout, Schema schema) {}
+    private record Key(long after, long name, SourceSnapshot to, String layout, Schema schema) {}
 
     private record Applied(TableState recorded, List<Step> steps, TableState state) {}
 
     private final NodeContext node;
     private final Scheduler scheduler;
     private final Consumer<ParquetSource> onNewFile;
+    private final Predicate<Map<Long, String>> askForNames;
     private final UnrecordedObjects objects = new UnrecordedObjects();
 
     // Guarded by this.
@@ -59,8 +68,12 @@ public final class Overlay {
     private final Heap.Claim memory;
     private volatile @Nullable Applied last;
 
-    /** @param onNewFile is told of each data file that a new step adds */
-    public Overlay(NodeContext node, Consumer<ParquetSource> onNewFile) {
+    /**
+     * @param onNewFile is told of each data file that a new step adds
+     * @param askForNames asks the sequencer: see {@link GivenNames#giveToARead}
+     */
+    public Overlay(NodeContext node, Consumer<ParquetSource> onNewFile, Predicate<Map<Long, String>> askForNames) {
+        this.askForNames = askForNames;
         this.node = node;
         this.scheduler = node.scheduler();
         this.onNewFile = onNewFile;
@@ -99,12 +112,13 @@ public final class Overlay {
         List<Key> keys = new ArrayList<>();
         long instant = recorded.snapshots().lastKey();
         for (Turn turn : turns) {
-            keys.add(new Key(instant, turn.snapshot().id(), turn.snapshot().listing(), layout, head.schema()));
-            instant = SnapshotInstants.nameAfter(instant, turn.snapshot(), turn.distance(), timeMillis)
+            long after = instant;
+            instant = SnapshotInstants.nameAfter(after, turn.snapshot(), turn.distance(), timeMillis)
                     .orElse(Long.MAX_VALUE);
             if (!SnapshotInstants.isKeptAfter(recorded, instant)) {
                 return Optional.empty();
             }
+            keys.add(new Key(after, instant, turn.snapshot(), layout, head.schema()));
         }
         List<Step> known = heldOf(keys);
         if (last instanceof Applied same
@@ -115,6 +129,22 @@ public final class Overlay {
         }
         return new Extension(recorded, new EvidenceReader(node, layout, head.schema()), layout, timeMillis)
                 .through(turns, keys, known);
+    }
+
+    /** The sequencer's answer comes while the steps are being read. */
+    private BooleanSupplier beginToAskForNames(List<Key> keys) {
+        if (keys.isEmpty()) {
+            return () -> true;
+        }
+        Map<Long, String> wanted = new TreeMap<>();
+        keys.forEach(key -> wanted.put(key.name, GivenNames.identityOf(key.after, key.to)));
+        long startNanos = scheduler.nanoTime();
+        CompletableFuture<Boolean> given = scheduler.forAll(() -> scheduler.fork(() -> askForNames.test(wanted)));
+        return () -> {
+            Duration left = WAIT_FOR_NAMES.minus(scheduler.since(startNanos));
+            scheduler.awaitDone(given, left.isPositive() ? left : Duration.ZERO);
+            return given.state() != Future.State.SUCCESS || given.resultNow();
+        };
     }
 
     /** The steps of the first keys, up to one that is not held. */
@@ -219,6 +249,7 @@ public final class Overlay {
         }
 
         Optional<TableState> through(List<Turn> turns, List<Key> keys, List<Step> known) {
+            BooleanSupplier mayName = beginToAskForNames(keys.subList(known.size(), keys.size()));
             known.forEach(this::take);
             while (taken.size() < turns.size()) {
                 int first = taken.size();
@@ -228,7 +259,8 @@ public final class Overlay {
                     Key key = keys.get(taken.size());
                     if (!(heldOf(List.of(key)).stream()
                                     .findFirst()
-                                    .or(() -> read.flatMap(evidence -> stepOf(turn, key, evidence)))
+                                    .or(() -> read.filter(_ -> mayName.getAsBoolean())
+                                            .flatMap(evidence -> stepOf(turn, key, evidence)))
                                     .orElse(null)
                             instanceof Step step)) {
                         return Optional.empty();

@@ -77,7 +77,7 @@ final class PlainSteps {
             if (round.hasAnyAddedBy(read.difference())) {
                 return false;
             }
-            round.addPlainStep(
+            round.addStep(
                     turn,
                     read.difference(),
                     file -> Objects.requireNonNull(read.footers().get(file.key())));

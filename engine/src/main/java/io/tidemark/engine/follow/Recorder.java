@@ -10,7 +10,6 @@ import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.change.SnapshotsFollowed;
-import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -42,6 +41,7 @@ final class Recorder {
     private final FileRoom room;
     private final Workers workers;
     private final Footers footers;
+    private final GivenNames names;
     private final Runnable lastCheck;
     private final Level5 level5;
 
@@ -49,7 +49,8 @@ final class Recorder {
     private boolean expectsObjects;
 
     /** @param lastCheck runs just before each record, and may refuse it */
-    Recorder(Term term, FileRoom room, Workers workers, Footers footers, Runnable lastCheck) {
+    Recorder(Term term, FileRoom room, Workers workers, Footers footers, GivenNames names, Runnable lastCheck) {
+        this.names = names;
         this.term = term;
         this.room = room;
         this.workers = workers;
@@ -84,7 +85,7 @@ final class Recorder {
     void recordWhole(
             SourceHead head, Turn turn, Difference difference, int stagedPages, TailKeys keys, Runnable ownCheck) {
         Round round = new Round(term.state(), stagedPages);
-        round.addStep(turn, difference, file -> footers.of(file.key()));
+        round.addStep(turn.anew(), difference, file -> footers.of(file.key()));
         if (head.tiesVectorsToEntries()) {
             round.requireOneEntryForEachVector();
         }
@@ -146,10 +147,7 @@ final class Recorder {
         return evidence;
     }
 
-    /**
-     * A request that was lost in an outage may hang for long, so a worker then takes the step. But that would expire the instants
-     * that reads have named, so a step that they can name is read here once more instead.
-     */
+    /** A request that was lost in an outage may hang for long. A worker then takes the step, or with none it is read here once more. */
     private Optional<Evidence> unlessStalled(
             CompletableFuture<Optional<Evidence>> first, Supplier<Optional<Evidence>> again) {
         CompletableFuture<Optional<Evidence>> reading = first;
@@ -158,7 +156,7 @@ final class Recorder {
             if (!term.lifetime().alive()) {
                 throw Term.ended();
             }
-            if (term.board().slots() > 0 && !SnapshotInstants.mayNameNext(term.state())) {
+            if (term.board().slots() > 0) {
                 return Optional.empty();
             }
             if (!repeated) {
@@ -218,7 +216,7 @@ final class Recorder {
 
     private void record(SnapshotsFollowed change) {
         lastCheck.run();
-        term.record(change);
+        term.record(names.giveTo(change, term.state()));
         footers.clear();
         workers.noteProgress().run();
     }

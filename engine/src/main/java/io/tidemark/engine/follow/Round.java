@@ -58,13 +58,12 @@ final class Round {
         this.live = LiveFiles.of(withStaged);
     }
 
-    /** @param footers of the added data files */
+    /**
+     * Files get their ids in the order of the difference, so a step is the same whoever has read it.
+     *
+     * @param footers of the added data files
+     */
     void addStep(Turn turn, Difference stated, Function<SourceFile, ParquetSource> footers) {
-        addPlainStep(turn.anew(), stated, footers);
-    }
-
-    /** For a step that a read would take in just the same way, and so may have named. */
-    void addPlainStep(Turn turn, Difference stated, Function<SourceFile, ParquetSource> footers) {
         live.expect(Stream.of(stated.removed(), stated.added(), stated.standing())
                 .flatMap(List::stream)
                 .map(file -> file.referenced() instanceof String name ? Provenance.locationIn(name) : file.location()));

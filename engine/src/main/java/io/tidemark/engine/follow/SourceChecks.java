@@ -22,6 +22,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -292,9 +294,11 @@ final class SourceChecks {
     }
 
     private void expire(long instant) {
-        TableState state = term.state();
-        Long wrong = state.snapshots().floorKey(instant);
-        new Unconfirmed(snapshot -> Objects.equals(snapshot.instant(), wrong), state).expire(term);
+        expire(Stream.ofNullable(term.state().snapshots().floorKey(instant)).collect(Collectors.toSet()));
+    }
+
+    void expire(Set<Long> snapshots) {
+        new Unconfirmed(snapshot -> snapshots.contains(snapshot.instant()), term.state()).expire(term);
     }
 
     /** An instant differs from the source, or is in doubt and cannot be compared. */

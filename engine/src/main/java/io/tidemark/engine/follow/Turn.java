@@ -21,7 +21,7 @@ record Turn(SourceSnapshot snapshot, long sinceMillis, boolean afterGap, int dis
         return new Turn(snapshot, sinceMillis, true, distance).anew();
     }
 
-    /** For a turn that is followed in another way than a read would. */
+    /** For a turn whose files may get other ids than a read would give them. */
     Turn anew() {
         return distance > 0 ? new Turn(snapshot, sinceMillis, afterGap, SnapshotInstants.ANEW) : this;
     }

@@ -121,6 +121,7 @@ public final class WireTypes implements Smile.Subtypes {
             ReadPin.Take.class,
             ReadPin.Renew.class,
             ReadPin.End.class,
+            FollowCommand.AskForNames.class,
             FollowCommand.MeasureLag.class);
 
     @Override

@@ -7,6 +7,9 @@ final class UnrecordedMutations {
     private static final String PASSED = "UnrecordedSnapshotsTest#oneWhoseInstantOtherRecordsPass*";
     private static final String TAKEN_BACK = "UnrecordedSnapshotsTest#oneThatIsTakenBack*";
 
+    private static final String RESTORED = "UnrecordedSnapshotsTest#aCommitAfterTheSourceWasRestored*";
+    private static final String STALLED = "UnrecordedSnapshotsTest#oneWhoseReadStalls*";
+
     static final List<Mutation> ALL = List.of(
             new Mutation(
                             "name-kept-free",
@@ -25,11 +28,32 @@ final class UnrecordedMutations {
                             "name-former",
                             "An instant that other records have passed still stands for its snapshot",
                             "Let it expire",
-                            new Edit(
-                                    "SnapshotInstants",
-                                    "later.formerName() == instant ? later.instant() : instant",
-                                    "instant"))
+                            new Edit("SnapshotInstants", "later.formerNames().contains(instant)", "false"))
                     .shownBy(PASSED),
+            new Mutation(
+                            "name-read-once",
+                            "A read names a snapshot only if the sequencer has given that name to no other",
+                            "Ignore its answer",
+                            new Edit("Overlay", "|| given.resultNow()", "|| true"))
+                    .shownBy(RESTORED),
+            new Mutation(
+                            "name-recorded-once",
+                            "The follower records no snapshot under a name that a read has given to another",
+                            "Record it there",
+                            new Edit("GivenNames", "given ? step : step.after(SnapshotInstants.ANEW)", "step"))
+                    .shownBy(RESTORED),
+            new Mutation(
+                            "name-by-worker",
+                            "A step that a worker takes keeps its name",
+                            "Record it beyond all names",
+                            new Edit("Recorder", "round.addStep(turns.get(i),", "round.addStep(turns.get(i).anew(),"))
+                    .shownBy(STALLED),
+            new Mutation(
+                            "follow-second-read",
+                            "With no worker, a step whose read has stalled is read once more",
+                            "Wait for the first",
+                            new Edit("Recorder", "if (!repeated)", "if (false)"))
+                    .shownBy(STALLED),
             new Mutation(
                             "name-unused",
                             "An instant whose snapshot was not recorded there is expired",
@@ -61,13 +85,14 @@ final class UnrecordedMutations {
                                     "TableViews", "recorded = state.recordedThrough();", "recorded = state.instant();"))
                     .shownBy(PASSED),
             new Mutation(
-                    "unrecorded-lag",
-                    "A read that accepts a lag counts it from when the last look began",
-                    "Count it from when the snapshots had been read",
-                    new Edit(
-                            "SourceView",
-                            "state.snapshots().lastKey(), start);",
-                            "state.snapshots().lastKey(), Moment.now(scheduler));")));
+                            "unrecorded-lag",
+                            "A read that accepts a lag counts it from when the last look began",
+                            "Count it from when the snapshots had been read",
+                            new Edit(
+                                    "SourceView",
+                                    "state.snapshots().lastKey(), start);",
+                                    "state.snapshots().lastKey(), Moment.now(scheduler));"))
+                    .shownBy("UnrecordedSnapshotsTest#aLagCounts*"));
 
     private UnrecordedMutations() {}
 }

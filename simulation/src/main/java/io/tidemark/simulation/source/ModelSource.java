@@ -66,6 +66,8 @@ public final class ModelSource {
     private final LongSupplier nanos;
     private final Set<String> deleted = new HashSet<>();
     private final Map<Scheduler, Long> blindUntilNanos = new HashMap<>();
+    private final Map<Scheduler, Duration> lateAnswers = new HashMap<>();
+    private final Map<Scheduler, Duration> stalls = new HashMap<>();
     private long looks;
     private boolean away;
     private boolean delta;
@@ -135,6 +137,24 @@ public final class ModelSource {
                 blindUntilNanos.get(process) instanceof Long until ? Math.max(0, until - nanos.getAsLong()) : 0);
     }
 
+    /** That process's next look is answered only after this time, with what the catalog had at first. */
+    public void delayNextAnswer(Scheduler process, Duration time) {
+        lateAnswers.put(process, time);
+    }
+
+    /** That process's next read of what a snapshot has changed hangs for this long. */
+    public void stallNextRead(Scheduler process, Duration time) {
+        stalls.put(process, time);
+    }
+
+    Optional<Duration> takeDelayOfAnswer(Scheduler process) {
+        return Optional.ofNullable(lateAnswers.remove(process));
+    }
+
+    Optional<Duration> takeStall(Scheduler process) {
+        return Optional.ofNullable(stalls.remove(process));
+    }
+
     public void setAway(boolean isAway) {
         away = isAway;
     }
@@ -188,6 +208,15 @@ public final class ModelSource {
         retained.put(version.snapshot.id(), version);
         placeByNanos.put(nanos.getAsLong(), everCurrent.size());
         everCurrent.add(version);
+    }
+
+    /** As if the later snapshots had never been. */
+    void restore(Version backup) {
+        everCurrent
+                .subList(everCurrent.lastIndexOf(backup) + 1, everCurrent.size())
+                .clear();
+        placeByNanos.values().removeIf(place -> place >= everCurrent.size());
+        retained.values().removeIf(version -> version.sequence > backup.sequence);
     }
 
     /** The newest snapshot takes the place of its parent. */

@@ -42,6 +42,7 @@ public record ModelSources(ModelSource source, Scheduler process, Dice dice) imp
         }
         SourceHead head = source.look();
         process.sleep(dice.millis(1, 400));
+        source.takeDelayOfAnswer(process).ifPresent(process::sleep);
         return head;
     }
 
@@ -70,6 +71,7 @@ public record ModelSources(ModelSource source, Scheduler process, Dice dice) imp
         return new SourceReader() {
             @Override
             public Optional<Difference> changes(SourceSnapshot from, SourceSnapshot to, int most) {
+                source.takeStall(process).ifPresent(process::sleep);
                 // A Delta commit can be followed though the one before has been cleaned away.
                 List<SourceFile> before = source.isDelta() ? source.filesOf(from.id()) : filesAt(from.listing());
                 List<SourceFile> after = filesAt(to.listing());

@@ -102,6 +102,16 @@ public final class SourceWriter {
                 List.of());
     }
 
+    /** Returns the step that puts the source back to how it is now, so that it counts its commits again from here. */
+    public Runnable backUp() {
+        Version backup = source.current();
+        long counted = sequence;
+        return () -> {
+            source.restore(backup);
+            sequence = counted;
+        };
+    }
+
     /** Returns the step that goes back to the current snapshot, if the source still has it then. */
     public Runnable markForRollback() {
         Version before = source.current();

@@ -23,13 +23,17 @@ import io.tidemark.simulation.source.ModelSources;
 import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads of snapshots that the follower has not recorded, because it cannot see them yet. */
 @SuppressWarnings("NullAway.Init")
@@ -117,6 +121,68 @@ class UnrecordedSnapshotsTest {
                     .extracting(Reply::instant, Reply::rows)
                     .containsExactly(reply.instant(), reply.rows()));
             assertThat(idsIn(read(reader, FRESH))).containsExactly("b", "c", "e", "f", "g", "h");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneWhoseReadStallsOnTheSequencerKeepsItsInstantAndPages(boolean withAWorker) {
+        tell(() -> {
+            if (!withAWorker) {
+                worker.close();
+            }
+            append("d", "e", "f", "g");
+            writer.deleteEverywhere(List.of("a", "e"));
+            Reply whole = read(reader, FRESH);
+            Reply page = read(reader, FRESH.withLimit(3));
+
+            source.stallNextRead(sequencer.context().scheduler(), Duration.ofHours(1));
+            awaitFollower();
+
+            assertThat(state().snapshots()).containsKey(page.instant());
+            assertThat(idsIn(whole)).containsExactlyInAnyOrder("b", "c", "d", "f", "g");
+            assertThat(read(sequencer, FRESH.withAfter(page.nextPage().orElseThrow()))
+                            .rows())
+                    .isEqualTo(whole.rows().subList(3, 5));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCommitAfterTheSourceWasRestoredNeverGetsTheInstantOfTheOneThatWasLost(boolean readFirst) {
+        tell(() -> {
+            Turns.Node other = turns.startServer();
+            long recorded = state().snapshots().lastKey();
+            Runnable restore = writer.backUp();
+            append("lost");
+            long named = read(reader, FRESH).instant();
+            do {
+                restore.run();
+                append("later");
+            } while (SnapshotInstants.nameAfter(recorded, source.look().current(), 1, Long.MAX_VALUE)
+                            .orElseThrow()
+                    != named);
+
+            turns.user().sleep(readFirst ? BLIND_FOR.minusSeconds(8) : BLIND_FOR.multipliedBy(2));
+            Reply later = read(other, FRESH);
+
+            assertThat(idsIn(later)).containsExactly("a", "b", "c", "later");
+            assertThat(later.instant()).isGreaterThan(named);
+            assertExpired(named);
+        });
+    }
+
+    @Test
+    void aLagCountsFromWhenTheLastLookBegan() {
+        tell(() -> {
+            source.delayNextAnswer(reader.context().scheduler(), Duration.ofMillis(1200));
+            CompletableFuture<Reply> slow = turns.user().fork(() -> read(reader, FRESH));
+            turns.user().sleep(Duration.ofMillis(300));
+            append("d");
+            assertThat(idsIn(turns.user().await(slow))).doesNotContain("d");
+
+            assertThat(idsIn(read(reader, FRESH.withMaxLag(Duration.ofMillis(500)))))
+                    .contains("d");
         });
     }
 

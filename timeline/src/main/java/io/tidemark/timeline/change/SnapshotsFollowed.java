@@ -168,7 +168,7 @@ public record SnapshotsFollowed(
                     draft,
                     step,
                     place.named(),
-                    SnapshotInstants.formerName(draft.snapshots, step.snapshot, distance, place.instant()));
+                    SnapshotInstants.formerNames(draft.snapshots, step.snapshot, distance, place.instant()));
             instants.add(draft.instant);
             used = draft.instant;
         }
@@ -247,7 +247,7 @@ public record SnapshotsFollowed(
                 doubted.key));
     }
 
-    private void apply(Draft draft, Step step, boolean named, long formerName) {
+    private void apply(Draft draft, Step step, boolean named, List<Long> formerNames) {
         // A snapshot's deletes may reach its own files.
         long foldedThrough = unappliedKey == null && deletes == null ? draft.instant : draft.instant - 1;
         long firstNewFile = draft.files.nextId();
@@ -295,7 +295,7 @@ public record SnapshotsFollowed(
                         draft.instant,
                         Map.of(),
                         named,
-                        formerName));
+                        formerNames));
         draft.note(
                 Event.Kind.SNAPSHOT,
                 snapshot.operation() + " " + snapshot.id(),

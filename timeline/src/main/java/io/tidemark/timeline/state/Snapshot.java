@@ -1,7 +1,10 @@
 package io.tidemark.timeline.state;
 
 import io.tidemark.core.Since;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An instant at which the table's rows or files changed. It stands for every instant until the next one.
@@ -13,6 +16,7 @@ import java.util.Map;
  * @param summary what the writer said about it
  * @param named see {@link SnapshotInstants}
  * @param formerName an earlier instant that reads may have given it, or 0
+ * @param furtherNames more of those, after several restarts; null for none
  */
 public record Snapshot(
         long instant,
@@ -22,12 +26,34 @@ public record Snapshot(
         long lastWrite,
         Map<String, String> summary,
         @Since(6) boolean named,
-        @Since(6) long formerName) {
+        @Since(6) long formerName,
+        @Since(6) @Nullable List<Long> furtherNames) {
     private static final Map<String, String> UNRECORDED = Map.of("recorded", "false");
 
     public Snapshot(
             long instant, long id, long parentId, long timeMillis, long lastWrite, Map<String, String> summary) {
-        this(instant, id, parentId, timeMillis, lastWrite, summary, false, 0);
+        this(instant, id, parentId, timeMillis, lastWrite, summary, false, List.of());
+    }
+
+    public Snapshot(
+            long instant,
+            long id,
+            long parentId,
+            long timeMillis,
+            long lastWrite,
+            Map<String, String> summary,
+            boolean named,
+            List<Long> formerNames) {
+        this(
+                instant,
+                id,
+                parentId,
+                timeMillis,
+                lastWrite,
+                summary,
+                named,
+                formerNames.isEmpty() ? 0 : formerNames.getFirst(),
+                formerNames.size() < 2 ? null : List.copyOf(formerNames.subList(1, formerNames.size())));
     }
 
     public Snapshot {
@@ -37,7 +63,17 @@ public record Snapshot(
 
     /** For a state that one server has worked out for its reads, and that is never stored. */
     Snapshot asUnrecorded() {
-        return new Snapshot(instant, id, parentId, timeMillis, lastWrite, UNRECORDED, named, formerName);
+        return new Snapshot(instant, id, parentId, timeMillis, lastWrite, UNRECORDED, named, formerName, furtherNames);
+    }
+
+    /** The latest first. */
+    List<Long> formerNames() {
+        return formerName == 0
+                ? List.of()
+                : Stream.concat(
+                                Stream.of(formerName),
+                                Stream.ofNullable(furtherNames).flatMap(List::stream))
+                        .toList();
     }
 
     @SuppressWarnings("ReferenceEquality")

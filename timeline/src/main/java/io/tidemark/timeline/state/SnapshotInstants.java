@@ -1,9 +1,12 @@
 package io.tidemark.timeline.state;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -76,21 +79,24 @@ public final class SnapshotInstants {
                 : OptionalLong.empty();
     }
 
-    /** The name that reads may have given a snapshot which is recorded in another place, or 0. */
-    public static long formerName(
+    /** The names that reads may have given a snapshot which is recorded in another place, the latest first. */
+    public static List<Long> formerNames(
             NavigableMap<Long, Snapshot> snapshots, SourceSnapshot next, int distance, long instant) {
-        Map.Entry<Long, Snapshot> last = snapshots.floorEntry(Long.MAX_VALUE);
-        if (last == null) {
-            return 0;
-        }
-        long name = nameAfter(last.getKey(), next, distance, Long.MAX_VALUE).orElse(0);
-        if (last.getValue().named() && name != instant) {
-            return name;
-        }
-        // Reads that began before the one before was recorded have counted on from its former name.
-        long before = last.getValue().formerName();
-        name = nameAfter(before, next, distance, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
-        return before > 0 && isInReach(snapshots.floorEntry(before), name) ? name : 0;
+        // Reads that began before the last one was recorded have counted on from one of its former names.
+        return namesOfTheLast(snapshots).stream()
+                .flatMap(before -> nameAfter(before, next, distance, Long.MAX_VALUE).stream()
+                        .filter(name -> name != instant && isInReach(snapshots.floorEntry(before), name))
+                        .boxed())
+                .toList();
+    }
+
+    /** All from which reads may have counted on, the latest first. */
+    public static List<Long> namesOfTheLast(NavigableMap<Long, Snapshot> snapshots) {
+        return Stream.ofNullable(snapshots.floorEntry(Long.MAX_VALUE))
+                .map(Map.Entry::getValue)
+                .flatMap(last ->
+                        Stream.concat(Stream.of(last.instant()).filter(_ -> last.named()), last.formerNames().stream()))
+                .toList();
     }
 
     /** The instant of the state at which to read one that a reply has named. */
@@ -99,8 +105,11 @@ public final class SnapshotInstants {
                 && state.following() != null
                 && !state.snapshots().containsKey(instant)) {
             for (Snapshot later : state.snapshots().tailMap(instant, false).values()) {
-                if (later.formerName() == 0 || later.formerName() >= instant) {
-                    return later.formerName() == instant ? later.instant() : instant;
+                if (later.formerNames().contains(instant)) {
+                    return later.instant();
+                }
+                if (!leadsUpTo(later, instant, state)) {
+                    break;
                 }
             }
         }
@@ -116,7 +125,13 @@ public final class SnapshotInstants {
             return false;
         }
         Snapshot last = state.snapshots().lastEntry().getValue();
-        return last.instant() < instant || (last.formerName() > 0 && last.formerName() < instant);
+        return last.instant() < instant || leadsUpTo(last, instant, state);
+    }
+
+    /** Whether a read may have counted on from one of a later snapshot's former names to this one. */
+    private static boolean leadsUpTo(Snapshot later, long name, TableState state) {
+        long from = Objects.requireNonNullElse(state.snapshots().floorKey(name), 0L);
+        return later.formerNames().stream().anyMatch(former -> from < former && former < name);
     }
 
     private static boolean hasFormOfAName(long instant) {
@@ -169,7 +184,7 @@ public final class SnapshotInstants {
         return (instant / BLOCK + blocksLater) * BLOCK;
     }
 
-    /** A source that is put back to a backup counts again from there, so the count alone does not tell a snapshot. */
+    /** A source that is put back to a backup counts again from there, so the count alone does not tell a snapshot. The sequencer keeps apart two whose checksums meet. */
     private static long offsetOf(SourceSnapshot snapshot, long after) {
         CRC32C sum = new CRC32C();
         sum.update((after + " " + snapshot.id() + " " + snapshot.listing()).getBytes(StandardCharsets.UTF_8));

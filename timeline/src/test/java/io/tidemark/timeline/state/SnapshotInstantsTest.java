@@ -11,6 +11,7 @@ import io.tidemark.timeline.change.FollowingBegun;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.change.SourceCompared;
 import io.tidemark.timeline.change.StateMachine;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,30 @@ class SnapshotInstantsTest {
                 assertExpired(restarted, read.instant());
             }
         }
+    }
+
+    @Test
+    void restartsInTheMiddleOfABacklogKeepTheInstantsThatReadsGaveOutBeforeEach() {
+        List<Long> namesOfTheLast = new ArrayList<>();
+        TableState recorded = first;
+        for (int next = 2; next < 5; next++) {
+            TableState read = recorded;
+            for (int id = next; id <= 5; id++) {
+                read = follow(read, id, 1);
+            }
+            namesOfTheLast.add(read.instant());
+            long skipTo = NOW_MILLIS * 1000 - (10 - next) * 100_000_000L;
+            recorded = follow(apply(recorded, new Fenced("server", recorded.instant(), skipTo)), next, 1);
+        }
+        TableState behind = recorded;
+        TableState level = follow(behind, 5, 1);
+
+        assertThat(namesOfTheLast).doesNotHaveDuplicates().allSatisfy(name -> {
+            assertThat(SnapshotInstants.mayAwaitItsSnapshot(behind, name)).isTrue();
+            assertThat(SnapshotInstants.mayAwaitItsSnapshot(level, name)).isFalse();
+            assertThat(SnapshotInstants.resolve(level, name)).isEqualTo(level.instant());
+            level.checkReadable(name);
+        });
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.tidemark.engine.cluster.server;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.follow.Overlay;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.store.ObjectStore;
@@ -23,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds a followed table's latest state with no write and no other node. It asks the catalog and the log side by side, and lays what
+ * Finds a followed table's latest state with no write and no worker. It asks the catalog and the log side by side, and lays what
  * the log lacks over it. While the table is being read and its source commits, it also looks unasked.
  */
 final class SourceLooks {
@@ -62,7 +63,10 @@ final class SourceLooks {
         this.scheduler = node.scheduler();
         this.table = table;
         this.remindFollower = remindFollower;
-        this.overlay = new Overlay(node, file -> table.reader().expectDebt(file));
+        this.overlay = new Overlay(
+                node,
+                file -> table.reader().expectDebt(file),
+                names -> table.execute(new FollowCommand.AskForNames(names)).given());
         this.busyUntilNanos = scheduler.nanoTime();
         this.commitNanos = busyUntilNanos - POLLING_AFTER_A_COMMIT.toNanos();
     }
