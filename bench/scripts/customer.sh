@@ -2,8 +2,10 @@
 # Runs one machine's part of the customer's job on separate machines, in the foreground: see docs/performance/scale.md.
 # Usage: customer.sh --main HOST --driver HOST --shares LIST --servers LIST --workers LIST PART HOST [FLAG]...
 # where a LIST is HOST,... and PART is one of
-#   store   the main store or a share, with the flags of "tidemark bench share"
+#   store   the main store or a share, with the flags of "tidemark bench share". Start the main store first.
+#   clear   frees a store of what clusters have put there, so that its share serves another run
 #   server  or worker: a node, with more flags of "tidemark node"
+#   small-workers COUNT: as in machines.sh
 #   driver  the source, its writers and the judge, with the flags of "tidemark bench customer".
 #           Start it before the nodes, since it holds their store of uploads.
 # Every machine needs the same TIDEMARK_MINIO_SECRET and TIDEMARK_TOKEN.
@@ -29,15 +31,13 @@ place() { echo "s3://shipments-${1//./-}-9000/$2?endpoint=http://$1:9000"; }
 
 case $part in
   store)
-    flags=(--listen "$host:9000" --shares "${#shares[@]}")
-    for share in "${!shares[@]}"; do
-      [[ ${shares[share]} != "$host" ]] || flags+=(--share "$share")
-    done
-    # MinIO allocates about 1 MiB a request, and by default spends much of its time collecting that.
-    GOGC=1000 GOMEMLIMIT=3GiB TIDEMARK_JAVA_OPTS="-XX:+UseParallelGC -Xmx2g ${TIDEMARK_JAVA_OPTS:-}" \
+    flags=(--listen "$host:9000")
+    [[ $host == "$main" ]] || flags+=(--dealer "$main:9000")
+    TIDEMARK_JAVA_OPTS="-XX:+UseParallelGC -Xms1500m -Xmx1500m ${TIDEMARK_JAVA_OPTS:-}" \
       exec "$here/../../bin/tidemark" bench share "${flags[@]}" "$@"
     ;;
-  server | worker)
+  clear) exec curl --silent --fail --output /dev/null "http://$host:9001/clear" ;;
+  server | worker | small-workers)
     catalog=$(mktemp)
     printf 'type=rest\nuri=http://%s:9001\n' "$driver" >"$catalog"
     # The layout of a cluster is fixed, so a fresh one on the same stores needs another prefix.
@@ -47,7 +47,7 @@ case $part in
     for share in "${shares[@]}"; do
       flags+=(--data-store "$(place "$share" "$prefix")" --allow "$(place "$share" data)")
     done
-    exec "$here/machines.sh" "$part" "$host:7420" "${flags[@]}" "$@"
+    exec "$here/machines.sh" "$part" "$host:7420" "$@" "${flags[@]}"
     ;;
   driver)
     flags=(--listen "$host:9000" --share "$main:9000")

@@ -17,6 +17,7 @@ from typing import Any
 
 # Smaller kinds of task are not a phase.
 LEAST_CORE_SECONDS = 5
+SECONDS_A_LINE = 10
 
 
 @dataclass
@@ -59,6 +60,8 @@ def shares(machines: list[Machine], start: float, end: float) -> str:
     }
     whole = sum(parts.values()) or 1
     moved = f"{total('received') / 1e9:.1f} GB in, {total('sent') / 1e9:.1f} GB out"
+    moved += f" in {total('packets') / 1e6:.1f} million packets"
+    moved += f"; disks read {total('disk_read') / 1e9:.1f} GB and wrote {total('disk_written') / 1e9:.1f} GB"
     return ", ".join(f"{name} {100 * part / whole:.0f}%" for name, part in parts.items()) + f"; {moved}"
 
 
@@ -91,6 +94,8 @@ def main(start: str, seconds: str, *files: str) -> None:
         by_role.setdefault(machine.role(), []).append(machine)
     for role, machines in by_role.items():
         print(f"{len(machines)} {role} machines: {shares(machines, 0, float(seconds))}")
+        for second in range(0, int(float(seconds)), SECONDS_A_LINE):
+            print(f"  from {second} s: {shares(machines, second - 0.5, second + SECONDS_A_LINE + 0.5)}")
     nodes = [s["node"] for machines in by_role.values() for m in machines for s in m.samples if s["node"]]
     for kind in sorted({kind for node in nodes for kind in node["jobs"]}):
         describe(kind, by_role)

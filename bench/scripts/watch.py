@@ -26,6 +26,7 @@ def machine() -> dict[str, float]:
         int(ticks) / TICKS for ticks in Path("/proc/stat").read_text().split()[1:9]
     )
     devices = [line.split() for line in Path("/proc/net/dev").read_text().replace(":", " ").splitlines()[2:]]
+    memory = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
     outer = [device for device in devices if device[0] != "lo"]
     return {
         "busy": user + nice + system + irq + soft,
@@ -36,6 +37,9 @@ def machine() -> dict[str, float]:
         # A tunnel's bytes pass two devices.
         "received": max((int(device[1]) for device in outer), default=0),
         "sent": max((int(device[9]) for device in outer), default=0),
+        "packets": max((int(device[2]) + int(device[10]) for device in outer), default=0),
+        "disk_read": 1024 * int(memory["pgpgin"]),
+        "disk_written": 1024 * int(memory["pgpgout"]),
     }
 
 

@@ -11,7 +11,6 @@ import io.tidemark.core.SystemScheduler;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,7 +24,7 @@ import picocli.CommandLine.Spec;
         description =
                 "Serves one machine's share of the customer's table as S3 would, in a bucket that the cluster uses too."
                         + " It runs until it is stopped.",
-        footer = "%nExample: tidemark bench share --files 240000 --shares 96 --share 0 --listen s1:9000")
+        footer = "%nExample: tidemark bench share --files 240000 --dealer m:9000 --listen s1:9000")
 final class ShareCommand implements Callable<Integer> {
     @Spec
     CommandSpec command;
@@ -33,39 +32,39 @@ final class ShareCommand implements Callable<Integer> {
     @Mixin
     CustomerTable table;
 
-    @Option(names = "--shares", description = "How many machines hold the files. Default: ${DEFAULT-VALUE}.")
-    int shares = 1;
-
-    @Option(names = "--share", description = "This machine's, from 0. Without it, the machine has no files.")
+    @Option(
+            names = "--dealer",
+            paramLabel = "HOST:PORT",
+            description = "The share that says which file to write next. Without it, this machine has no files.")
     @Nullable
-    Integer share;
+    String dealer;
+
+    @Option(names = "--most-files", description = "Each takes 4.7 MB of disk. Default: ${DEFAULT-VALUE}.")
+    int mostFiles = 2_900;
 
     @Mixin
     RigOptions rigOptions;
 
     @Override
     public Integer call() {
-        if (!rigOptions.servesOtherMachines() || (share != null && (share < 0 || share >= shares))) {
-            throw ErrorCode.INVALID.error("A share needs --listen, and --share must be from 0 to below --shares");
+        if (!rigOptions.servesOtherMachines()) {
+            throw ErrorCode.INVALID.error("A share needs --listen");
         }
         Console console = new Console(command.commandLine().getErr());
         CompletableFuture<List<DataFile>> written = new CompletableFuture<>();
         try (SystemScheduler scheduler = new SystemScheduler();
                 ImitatedS3 s3 = new ImitatedS3(rigOptions, scheduler);
                 SmallServer _ = Shares.serve(s3, table.shape(), written)) {
+            List<DataFile> files = dealer == null
+                    ? List.of()
+                    : Lake.writeShare(s3, scheduler, table.shape(), Shares.numbersFrom(dealer, mostFiles));
             // Every share has files of every day, so each takes its part of a day's limit.
-            s3.limitPrefixes(path -> Lake.Part.of(path) == Lake.Part.FIRST_FILES
-                    ? Math.ceilDiv(ImitatedS3.READS_PER_PREFIX, shares)
-                    : ImitatedS3.READS_PER_PREFIX);
-            written.complete(
-                    share == null
-                            ? List.of()
-                            : Lake.writeShare(
-                                    s3,
-                                    scheduler,
-                                    table.shape(),
-                                    IntStream.iterate(share, file -> file < table.files, file -> file + shares)));
-            console.say("Serving %,d files", written.join().size());
+            int ownReads =
+                    Math.max(1, (int) Math.ceilDiv((long) ImitatedS3.READS_PER_PREFIX * files.size(), table.files));
+            s3.limitPrefixes(
+                    path -> Lake.Part.of(path) == Lake.Part.FIRST_FILES ? ownReads : ImitatedS3.READS_PER_PREFIX);
+            written.complete(files);
+            console.say("Serving %,d files", files.size());
             return scheduler.await(new CompletableFuture<Integer>());
         }
     }

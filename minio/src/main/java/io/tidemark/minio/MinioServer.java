@@ -62,8 +62,7 @@ public final class MinioServer implements AutoCloseable {
                 .orElseThrow(
                         () -> ErrorCode.INVALID.error(
                                 "Cannot find MinIO: run bin/install-tools minio, put minio on the PATH, or set TIDEMARK_MINIO to it"));
-        System.setProperty("aws.accessKeyId", ACCESS_KEY);
-        System.setProperty("aws.secretAccessKey", SECRET_KEY);
+        useCredentials();
         try {
             // Another process can take the port between our choosing it and MinIO's binding it.
             for (int attempt = 0; attempt < PORT_ATTEMPTS; attempt++) {
@@ -80,6 +79,12 @@ public final class MinioServer implements AutoCloseable {
             Thread.currentThread().interrupt();
             throw ErrorCode.UNAVAILABLE.error("Interrupted while starting MinIO", e);
         }
+    }
+
+    /** Makes the servers' credentials those of this JVM. */
+    public static void useCredentials() {
+        System.setProperty("aws.accessKeyId", ACCESS_KEY);
+        System.setProperty("aws.secretAccessKey", SECRET_KEY);
     }
 
     public URI endpoint() {

@@ -9,11 +9,14 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Upload;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -69,13 +72,13 @@ public final class Lake {
     /** Writes the first files, which share their payload columns. */
     public Lake(ImitatedS3 s3, Scheduler scheduler, TableShape shape) {
         this(s3.lake(), s3, shape);
-        firstFiles = writeFirstFiles(scheduler, IntStream.range(0, shape.files()));
+        firstFiles = writeFirstFiles(scheduler, new AtomicInteger()::getAndIncrement);
     }
 
     /** Writes the first files, and all later ones, whole. */
     public Lake(ObjectStore store, Scheduler scheduler, TableShape shape) {
         this(store, (ImitatedS3) null, shape);
-        firstFiles = writeFirstFiles(scheduler, IntStream.range(0, shape.files()));
+        firstFiles = writeFirstFiles(scheduler, new AtomicInteger()::getAndIncrement);
     }
 
     /** Other machines have the first files, and this one gets the later ones. */
@@ -89,7 +92,7 @@ public final class Lake {
                 .toList()
                 .equals(IntStream.range(0, shape.files()).boxed().toList())) {
             throw ErrorCode.INVALID.error("The shares do not have each of the " + shape.files()
-                    + " files once: name every one of them, and give each its own --share");
+                    + " files once: name every one of them, and give them one --dealer and enough --most-files");
         }
     }
 
@@ -100,8 +103,8 @@ public final class Lake {
         this.schema = FileMetrics.schemaOf(quiet.rows().columns());
     }
 
-    /** Writes the first files that have these numbers. */
-    public static List<DataFile> writeShare(ImitatedS3 s3, Scheduler scheduler, TableShape shape, IntStream numbers) {
+    /** Writes the first files that have these numbers, until a number is past the last file. */
+    public static List<DataFile> writeShare(ImitatedS3 s3, Scheduler scheduler, TableShape shape, IntSupplier numbers) {
         return new Lake(s3.lake(), s3, shape).writeFirstFiles(scheduler, numbers);
     }
 
@@ -197,15 +200,28 @@ public final class Lake {
         return uri.substring(uriOf(DATA).length() - DATA.length());
     }
 
-    private List<DataFile> writeFirstFiles(Scheduler scheduler, IntStream numbers) {
+    private List<DataFile> writeFirstFiles(Scheduler scheduler, IntSupplier numbers) {
         TableShape shape = quiet.shape();
         FileMaker maker = makerLike(StockParquet.SPARK, quiet, LongStream.range(0, shape.rowsPerFile()));
-        return scheduler.map(numbers.boxed().toList(), Runtime.getRuntime().availableProcessors(), file -> {
+        IntFunction<DataFile> write = file -> {
             long first = (long) file * shape.rowsPerFile();
             return describe(maker.write(
                     newKey(first, FIRST + file),
                     LongStream.range(first, Math.min(shape.rows(), first + shape.rowsPerFile()))));
-        });
+        };
+        int threads = Runtime.getRuntime().availableProcessors();
+        return scheduler
+                .map(
+                        Collections.nCopies(threads, numbers),
+                        threads,
+                        next -> IntStream.generate(next)
+                                .takeWhile(file -> file < shape.files())
+                                .mapToObj(write)
+                                .toList())
+                .stream()
+                .flatMap(List::stream)
+                .sorted(Comparator.comparingInt(Lake::numberOf))
+                .toList();
     }
 
     private static int numberOf(DataFile first) {

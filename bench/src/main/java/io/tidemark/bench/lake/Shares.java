@@ -14,6 +14,8 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
@@ -21,7 +23,8 @@ import org.apache.iceberg.PartitionSpec;
 
 /**
  * The machines that hold a lake which is too large for one. Each has a share of the first files in a bucket of its own, and
- * tells of them and of its requests on the port after its store's.
+ * tells of them and of its requests on the port after its store's. One deals out the files' numbers, so that a slow machine
+ * writes fewer.
  */
 public record Shares(Scheduler scheduler, List<String> stores) {
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -32,16 +35,32 @@ public record Shares(Scheduler scheduler, List<String> stores) {
     /** @param written a share's files are asked for while it is still writing them */
     public static SmallServer serve(ImitatedS3 s3, TableShape shape, CompletableFuture<List<DataFile>> written) {
         URI store = s3.endpoint();
+        AtomicInteger dealt = new AtomicInteger();
         return new SmallServer(store.getHost(), store.getPort() + 1, exchange -> {
-            Object reply = exchange.getRequestURI().getPath().equals("/files")
-                    ? new Listing(
+            Object reply = switch (exchange.getRequestURI().getPath()) {
+                case "/files" ->
+                    new Listing(
                             shape.toString(),
                             written.join().stream()
                                     .map(file -> ContentFileParser.toJson(file, NO_PARTITIONS))
-                                    .toList())
-                    : s3.requests(Lake.Part::of);
+                                    .toList());
+                case "/next" -> dealt.getAndIncrement();
+                case "/clear" -> {
+                    s3.forget(path -> Lake.Part.of(path) == Lake.Part.CLUSTER_STORE);
+                    yield true;
+                }
+                default -> s3.requests(Lake.Part::of);
+            };
             SmallServer.sendJson(exchange, 200, JSON.writeValueAsBytes(reply));
         });
+    }
+
+    /** Gives numbers that no other machine has got from that dealer, and after {@code most} of them one that no file has. */
+    public static IntSupplier numbersFrom(String dealer, int most) {
+        AtomicInteger asked = new AtomicInteger();
+        return () -> asked.getAndIncrement() < most
+                ? ask(dealer, "/next", new TypeReference<Integer>() {})
+                : Integer.MAX_VALUE;
     }
 
     public Map<Lake.Part, Requests> requests() {

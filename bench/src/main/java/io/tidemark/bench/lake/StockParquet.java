@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -88,17 +89,31 @@ enum StockParquet {
 
     /** A file of one row group, unless it is very large. */
     byte[] toBytes(MessageType schema, Stream<Object[]> rows) {
+        return toBytes(schema, rows, List.of());
+    }
+
+    /** @param plainColumns the writer would try a dictionary for these and drop it, which is half of its work */
+    byte[] toBytes(MessageType schema, Stream<Object[]> rows, List<String> plainColumns) {
         ByteArrayOutputStream file = new ByteArrayOutputStream();
-        write(file, schema, rows, ROW_GROUP_BYTES);
+        write(file, schema, rows, ROW_GROUP_BYTES, plainColumns);
         return file.toByteArray();
     }
 
     /** Returns the file's size, and leaves the stream open. */
     long write(OutputStream target, MessageType schema, Stream<Object[]> rows, long rowGroupBytes) {
+        return write(target, schema, rows, rowGroupBytes, List.of());
+    }
+
+    private long write(
+            OutputStream target,
+            MessageType schema,
+            Stream<Object[]> rows,
+            long rowGroupBytes,
+            List<String> plainColumns) {
         CountingOutputStream counted = new CountingOutputStream(CloseShieldOutputStream.wrap(target));
-        try (ParquetWriter<Object[]> writer = new Builder(
-                        new StreamFile(counted), new RowSupport(schema, footerEntries))
-                .withConf(new PlainParquetConfiguration())
+        Builder builder = new Builder(new StreamFile(counted), new RowSupport(schema, footerEntries));
+        plainColumns.forEach(column -> builder.withDictionaryEncoding(column, false));
+        try (ParquetWriter<Object[]> writer = builder.withConf(new PlainParquetConfiguration())
                 .withCodecFactory(new Zstd())
                 .withCompressionCodec(CompressionCodecName.ZSTD)
                 .withRowGroupSize(rowGroupBytes)
@@ -186,7 +201,8 @@ enum StockParquet {
                 case Long number -> consumer.addLong(number);
                 case Instant time when type == PrimitiveTypeName.INT96 -> consumer.addBinary(int96(time));
                 case Instant time -> consumer.addLong(ChronoUnit.MICROS.between(Instant.EPOCH, time));
-                default -> consumer.addBinary(Binary.fromString((String) value));
+                default ->
+                    consumer.addBinary(Binary.fromConstantByteArray(((String) value).getBytes(StandardCharsets.UTF_8)));
             }
         }
 

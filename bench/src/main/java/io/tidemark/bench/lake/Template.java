@@ -73,6 +73,14 @@ final class Template {
         return pages.isSetDictionary_page_offset() ? pages.getDictionary_page_offset() : pages.getData_page_offset();
     }
 
+    private static List<String> plainColumnsOf(RowGroup group) {
+        return group.getColumns().stream()
+                .map(ColumnChunk::getMeta_data)
+                .filter(column -> !column.isSetDictionary_page_offset())
+                .map(column -> column.getPath_in_schema().getFirst())
+                .toList();
+    }
+
     private static long bytesOf(List<ColumnChunk> chunks) {
         return chunks.stream()
                 .mapToLong(chunk -> chunk.getMeta_data().getTotal_compressed_size())
@@ -113,7 +121,8 @@ final class Template {
             byte[] file = writer.toBytes(
                     narrowSchema,
                     LongStream.range(firstSerial, firstSerial + group.getNum_rows())
-                            .mapToObj(serial -> workload.rows().narrowRow(workload.keyOf(serial), serial)));
+                            .mapToObj(serial -> workload.rows().narrowRow(workload.keyOf(serial), serial)),
+                    plainColumnsOf(group));
             List<ColumnChunk> narrow = WrittenFile.of(key, file)
                     .footer()
                     .getRow_groups()

@@ -78,12 +78,15 @@ public final class Judge {
                             .forEach(answer -> answer.fault(model).ifPresent(this::fault));
                 });
         commits.forEach(commit -> model.apply(commit.batch()));
+        return verdict(model.liveRows(), finalRowCounts);
+    }
+
+    /** For full scans that came after {@link #judge}. */
+    public synchronized Verdict verdict(long liveRows, List<Long> finalRowCounts) {
         finalRowCounts.stream()
-                .filter(count -> count != model.liveRows())
-                .forEach(count -> fault("A scan found " + count + " rows, but " + model.liveRows() + " are live"));
+                .filter(count -> count != liveRows)
+                .forEach(count -> fault("A scan found " + count + " rows, but " + liveRows + " are live"));
         long rows = answers.stream().mapToLong(Claim::rows).sum();
-        synchronized (this) {
-            return new Verdict(answers.size(), rows, model.liveRows(), faults, failedLookups, List.copyOf(firstFaults));
-        }
+        return new Verdict(answers.size(), rows, liveRows, faults, failedLookups, List.copyOf(firstFaults));
     }
 }

@@ -15,12 +15,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
-/** MinIO as clusters would meet S3, with a bucket for the lake and an Iceberg catalog. One cluster after another uses it. */
+/**
+ * MinIO as clusters would meet S3, with a bucket for the lake and an Iceberg catalog. One cluster after another uses it. One of
+ * many small machines has a {@link FolderS3} in MinIO's place.
+ */
 public final class ImitatedS3 implements AutoCloseable {
     public static final String LAKE = "shipments";
     public static final String CATALOG = "lake";
@@ -30,7 +34,8 @@ public final class ImitatedS3 implements AutoCloseable {
 
     private final Path dir;
     private final boolean keep;
-    private final MinioServer minio;
+    private final @Nullable MinioServer minio;
+    private final @Nullable FolderS3 folder;
     private final ObjectStore lake;
     private final PiecedObjects pieced;
     private final S3Gateway gateway;
@@ -49,23 +54,34 @@ public final class ImitatedS3 implements AutoCloseable {
                 .resolve("tidemark-lake-" + scheduler.uniqueName().substring(0, 8))
                 .toAbsolutePath();
         this.keep = options.keep;
-        this.minio = MinioServer.start(dir, options.minioLauncher());
-        Runtime.getRuntime().addShutdownHook(new Thread(this::stopMinio));
-        // A bucket's name picks its endpoint, so each machine's have names of their own.
-        String ofMachine =
-                forOthers ? "-" + options.gatewayAddress().getAuthority().replaceAll("[.:]", "-") : "";
-        this.lake = Stores.openPlain(minio.createBucket(LAKE + ofMachine));
-        this.pieced = new PiecedObjects(
-                LAKE + ofMachine,
-                lake,
-                forOthers ? Stores.openPlain(dir.resolve("pieces").toUri()) : lake);
+        boolean smallMachine = forOthers && options.urls.isEmpty();
+        Backend backend;
+        if (smallMachine) {
+            MinioServer.useCredentials();
+            this.minio = null;
+            this.folder = new FolderS3(dir.resolve("objects"), scheduler);
+            backend = folder;
+        } else {
+            this.minio = MinioServer.start(dir, options.minioLauncher());
+            this.folder = null;
+            backend = new MinioRelay(minio.endpoint());
+        }
+        Runtime.getRuntime().addShutdownHook(new Thread(this::stopStore));
         URI address = options.gatewayAddress();
         this.gateway = new S3Gateway(
                 address,
-                minio.endpoint(),
-                pieced,
-                new S3Gateway.Manner(options.awsPath, options.putAndListMillis, forOthers && options.urls.isEmpty()),
+                backend,
+                new S3Gateway.Manner(options.awsPath, options.putAndListMillis, smallMachine),
                 scheduler);
+        // A bucket's name picks its endpoint, so each machine's have names of their own.
+        String bucket = LAKE + (forOthers ? "-" + address.getAuthority().replaceAll("[.:]", "-") : "");
+        this.lake = Stores.openPlain(
+                minio == null
+                        ? URI.create("s3://" + bucket + "/?endpoint=" + gateway.backDoor())
+                        : minio.createBucket(bucket));
+        this.pieced = new PiecedObjects(
+                bucket, lake, forOthers ? Stores.openPlain(dir.resolve("pieces").toUri()) : lake);
+        gateway.show(pieced);
         this.restCatalog = options.catalogMillis == null && options.urls.isEmpty()
                 ? null
                 : new RestCatalog(
@@ -98,6 +114,11 @@ public final class ImitatedS3 implements AutoCloseable {
         pieced.delete(keys);
     }
 
+    /** Frees a small machine's disk of the objects whose {@code /bucket/key} matches. */
+    public void forget(Predicate<String> paths) {
+        Objects.requireNonNull(folder).delete(paths);
+    }
+
     /** Where a bucket is for clusters. */
     public URI addressOf(String bucket) {
         return URI.create("s3://" + bucket + "/?endpoint=" + gateway.endpoint());
@@ -119,7 +140,8 @@ public final class ImitatedS3 implements AutoCloseable {
     }
 
     public Duration minioCpu() {
-        return ProcessHandle.of(minio.pid())
+        return Optional.ofNullable(minio)
+                .flatMap(server -> ProcessHandle.of(server.pid()))
                 .flatMap(process -> process.info().totalCpuDuration())
                 .orElse(Duration.ZERO);
     }
@@ -128,11 +150,12 @@ public final class ImitatedS3 implements AutoCloseable {
     URI serve(ClusterOptions.Builder cluster, String bucket) {
         // A node probes its store with a burst that does not shrink with the size of the run.
         gateway.limitPrefixes(_ -> Integer.MAX_VALUE);
-        minio.createBucket(bucket);
+        MinioServer server = Objects.requireNonNull(minio);
+        server.createBucket(bucket);
         SourceCatalog catalog = new SourceCatalog(dir);
         restCatalog().ifPresentOrElse(rest -> catalog.addTo(cluster, rest), () -> catalog.addTo(cluster));
         cluster.store(addressOf(bucket).toString())
-                .environment(minio.environment())
+                .environment(server.environment())
                 .environment(Map.of("AWS_ENDPOINT_URL", gateway.endpoint().toString()));
         return addressOf(LAKE);
     }
@@ -146,11 +169,13 @@ public final class ImitatedS3 implements AutoCloseable {
         restCatalog().ifPresent(RestCatalog::close);
         gateway.close();
         lake.close();
-        stopMinio();
+        stopStore();
     }
 
-    private synchronized void stopMinio() {
-        minio.close();
+    private synchronized void stopStore() {
+        if (minio != null) {
+            minio.close();
+        }
         if (!keep) {
             FileUtils.deleteQuietly(dir.toFile());
         }

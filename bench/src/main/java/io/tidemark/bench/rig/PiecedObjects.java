@@ -1,6 +1,7 @@
 package io.tidemark.bench.rig;
 
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.io.IOException;
@@ -8,18 +9,19 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.ByteRange;
-import org.eclipse.jetty.http.HttpHeader;
-import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 
 /** Objects of one bucket that readers see whole, though they are stored in pieces, of which some are shared. */
 final class PiecedObjects {
+    static final PiecedObjects NONE = new PiecedObjects("", new MemoryStore(), new MemoryStore());
+
     private static final int READ_BYTES = 8 << 20;
     private static final Pattern LISTED = Pattern.compile("(<Key>([^<]*)</Key>.*?<Size>)[0-9]+");
 
@@ -64,28 +66,19 @@ final class PiecedObjects {
                                 : entry.group()));
     }
 
-    /** Answers a GET or a HEAD. Returns false if it is for MinIO to answer, or to refuse. */
+    /** Answers a GET or a HEAD. Returns false if it is for the backend to answer, or to refuse. */
     boolean serve(Request request, Response response, OutputStream body) throws IOException {
         Pieced object = objects.get(request.getHttpURI().getPath());
         if (object == null) {
             return false;
         }
-        ByteRange range = new ByteRange(0, object.size() - 1);
-        List<String> asked = request.getHeaders().getValuesList(HttpHeader.RANGE);
-        if (!asked.isEmpty()) {
-            List<ByteRange> ranges = ByteRange.parse(asked, object.size());
-            if (ranges.isEmpty()) {
-                return false;
-            }
-            range = ranges.getFirst();
-            response.setStatus(HttpStatus.PARTIAL_CONTENT_206);
-            response.getHeaders().put(HttpHeader.CONTENT_RANGE, range.toHeaderValue(object.size()));
+        Optional<ByteRange> range = Ranges.announce(request, response, object.size(), object.etag());
+        if (range.isEmpty()) {
+            return false;
         }
-        response.getHeaders().put(HttpHeader.ETAG, '"' + object.etag() + '"');
-        response.getHeaders().put(HttpHeader.CONTENT_LENGTH, range.getLength());
         if (request.getMethod().equals("GET")) {
             try {
-                copy(object, range, body);
+                copy(object, range.get(), body);
             } catch (TidemarkException deletedOrStopping) {
                 throw new IOException(deletedOrStopping);
             }

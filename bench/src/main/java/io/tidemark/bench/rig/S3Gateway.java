@@ -9,28 +9,10 @@ import java.io.OutputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.ToIntFunction;
-import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.output.CountingOutputStream;
-import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
-import org.apache.hc.client5.http.impl.classic.HttpClients;
-import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
-import org.apache.hc.core5.http.ClassicHttpResponse;
-import org.apache.hc.core5.http.Header;
-import org.apache.hc.core5.http.HttpHost;
-import org.apache.hc.core5.http.ParseException;
-import org.apache.hc.core5.http.impl.DefaultConnectionReuseStrategy;
-import org.apache.hc.core5.http.io.entity.EntityUtils;
-import org.apache.hc.core5.http.io.entity.InputStreamEntity;
-import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
-import org.apache.hc.core5.io.CloseMode;
-import org.eclipse.jetty.http.HttpField;
-import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.io.Content;
@@ -45,18 +27,16 @@ import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
-/** Stands before MinIO, and gives each request S3's delay and S3's limit for a prefix. It counts what passes. */
+/** Stands before a store, and gives each request S3's delay and S3's limit for a prefix. It counts what passes. */
 final class S3Gateway implements AutoCloseable {
-    private static final int MOST_REQUESTS = 4096;
-    private static final int MOST_FOR_A_SMALL_MINIO = 128;
+    static final int MOST_REQUESTS = 4096;
+    private static final int INPUT_BUFFER_BYTES = 64 << 10;
     private static final Duration BURST_OF_A_SHARE = Duration.ofSeconds(2);
-    private static final int BUFFER_BYTES = 128 << 10;
     private static final double MEDIAN_NANOS = 30e6;
     /** It puts the p99 at 150 ms. */
     private static final double SIGMA = Math.log(5) / 2.326;
 
     private static final double WRITES_FOR_EACH_READ = 3500.0 / 5500;
-    private static final Set<String> OF_ONE_HOP = Set.of("connection", "content-length", "expect", "transfer-encoding");
     private static final byte[] SLOW_DOWN =
             "<Error><Code>SlowDown</Code><Message>Too many requests for this prefix</Message></Error>"
                     .getBytes(StandardCharsets.US_ASCII);
@@ -66,56 +46,44 @@ final class S3Gateway implements AutoCloseable {
 
     /**
      * @param asAws tells nodes to take the path that they take on AWS
-     * @param smallMachine is one share of many. It makes requests queue before MinIO, which takes megabytes for each that it holds
+     * @param smallMachine is one share of many, and has a small part of each limit
      */
     record Manner(boolean asAws, int putAndListMillis, boolean smallMachine) {}
 
-    private final HttpHost minio;
+    private final Backend backend;
     private final Manner manner;
-    private final Semaphore roomInMinio;
-    private final PiecedObjects pieced;
     private final Scheduler scheduler;
     private final Server jetty = new Server(new QueuedThreadPool(MOST_REQUESTS));
     private final ServerConnector connector;
-    private final CloseableHttpClient client = HttpClients.custom()
-            .setConnectionManager(PoolingHttpClientConnectionManagerBuilder.create()
-                    .setMaxConnTotal(MOST_REQUESTS)
-                    .setMaxConnPerRoute(MOST_REQUESTS)
-                    .build())
-            // MinIO hangs up after it has refused a put, and does not say so.
-            .setConnectionReuseStrategy((request, reply, context) ->
-                    (request.getMethod().equals("GET") || reply.getCode() < HttpStatus.BAD_REQUEST_400)
-                            && DefaultConnectionReuseStrategy.INSTANCE.keepAlive(request, reply, context))
-            .disableAutomaticRetries()
-            .disableContentCompression()
-            .build();
+    private final ServerConnector backDoor;
     private final Map<Prefix, RateLimiter<Object>> limits = new ConcurrentHashMap<>();
     private final Map<String, Requests> requestsByPath = new ConcurrentHashMap<>();
+    private volatile PiecedObjects pieced = PiecedObjects.NONE;
     private volatile ToIntFunction<String> readsPerSecond = _ -> Integer.MAX_VALUE;
 
-    S3Gateway(URI address, URI minio, PiecedObjects pieced, Manner manner, Scheduler scheduler) {
+    S3Gateway(URI address, Backend backend, Manner manner, Scheduler scheduler) {
         this.manner = manner;
-        this.roomInMinio = new Semaphore(manner.smallMachine() ? MOST_FOR_A_SMALL_MINIO : MOST_REQUESTS, true);
-        this.minio = HttpHost.create(minio);
-        this.pieced = pieced;
+        this.backend = backend;
         this.scheduler = scheduler;
         HttpConfiguration http = new HttpConfiguration();
         // Requests are signed, so they must pass letter for letter.
         http.setUriCompliance(UriCompliance.UNSAFE);
         http.setHeaderCacheCaseSensitive(true);
-        connector = new ServerConnector(jetty, new HttpConnectionFactory(http));
-        connector.setHost(address.getHost());
-        connector.setPort(address.getPort());
-        connector.setAcceptQueueSize(MOST_REQUESTS);
-        jetty.addConnector(connector);
+        connector = listen(http, address.getHost(), address.getPort());
+        backDoor = listen(http, "127.0.0.1", 0);
         jetty.setHandler(new Handler.Abstract() {
             @Override
             public boolean handle(Request request, Response response, Callback done) {
                 try {
-                    answer(request, response);
+                    if (request.getConnectionMetaData().getConnector().equals(backDoor)) {
+                        try (OutputStream body = Content.Sink.asOutputStream(response)) {
+                            backend.answer(request, response, body, page -> page);
+                        }
+                    } else {
+                        answer(request, response);
+                    }
                     done.succeeded();
                 } catch (IOException callerLeft) {
-
                     done.failed(new Request.Handler.AbortException(callerLeft));
                 }
                 return true;
@@ -124,12 +92,36 @@ final class S3Gateway implements AutoCloseable {
         try {
             jetty.start();
         } catch (Exception e) {
-            throw ErrorCode.UNAVAILABLE.error("Cannot start the gateway to MinIO: " + e, e);
+            throw ErrorCode.UNAVAILABLE.error("Cannot start the gateway: " + e, e);
         }
     }
 
+    private ServerConnector listen(HttpConfiguration http, String host, int port) {
+        HttpConnectionFactory connections = new HttpConnectionFactory(http);
+        connections.setInputBufferSize(INPUT_BUFFER_BYTES);
+        ServerConnector listener = new ServerConnector(jetty, connections);
+        listener.setHost(host);
+        listener.setPort(port);
+        listener.setAcceptQueueSize(MOST_REQUESTS);
+        jetty.addConnector(listener);
+        return listener;
+    }
+
     URI endpoint() {
-        return URI.create("http://" + connector.getHost() + ":" + connector.getLocalPort());
+        return uriOf(connector);
+    }
+
+    /** Requests there have no delay and no limit, and are not counted. */
+    URI backDoor() {
+        return uriOf(backDoor);
+    }
+
+    private static URI uriOf(ServerConnector listener) {
+        return URI.create("http://" + listener.getHost() + ":" + listener.getLocalPort());
+    }
+
+    void show(PiecedObjects objects) {
+        pieced = objects;
     }
 
     void limitPrefixes(ToIntFunction<String> readsPerSecond) {
@@ -144,7 +136,7 @@ final class S3Gateway implements AutoCloseable {
 
     @Override
     public void close() {
-        client.close(CloseMode.IMMEDIATE);
+        backend.close();
         LifeCycle.stop(jetty);
     }
 
@@ -171,15 +163,15 @@ final class S3Gateway implements AutoCloseable {
                 response.setStatus(HttpStatus.SERVICE_UNAVAILABLE_503);
                 body.write(SLOW_DOWN);
             } else if (!reading || !pieced.serve(request, response, body)) {
-                roomInMinio.acquireUninterruptibly();
-                try {
-                    relay(request, response, body, listed != null);
-                } finally {
-                    roomInMinio.release();
-                }
+                backend.answer(request, response, body, pieced::withWholeSizes);
             }
         } finally {
-            Requests one = new Requests(1, admitted ? 0 : 1, body.getByteCount(), Math.max(0, request.getLength()));
+            Requests one = new Requests(
+                    1,
+                    admitted && (!reading || listed != null) ? 1 : 0,
+                    admitted ? 0 : 1,
+                    body.getByteCount(),
+                    Math.max(0, request.getLength()));
             requestsByPath.merge(name, one, Requests::plus);
         }
         body.close();
@@ -202,38 +194,5 @@ final class S3Gateway implements AutoCloseable {
                         _ -> RateLimiter.burstyBuilder(perSecond, Duration.ofSeconds(1))
                                 .build())
                 .tryAcquirePermit();
-    }
-
-    private void relay(Request request, Response response, OutputStream body, boolean listing) throws IOException {
-        BasicClassicHttpRequest relayed = new BasicClassicHttpRequest(
-                request.getMethod(), minio, request.getHttpURI().getPathQuery());
-        for (HttpField header : request.getHeaders()) {
-            if (!OF_ONE_HOP.contains(header.getLowerCaseName())) {
-                relayed.addHeader(header.getName(), header.getValue());
-            }
-        }
-        if (request.getHeaders().contains(HttpHeader.CONTENT_LENGTH)) {
-            relayed.setEntity(new InputStreamEntity(Content.Source.asInputStream(request), request.getLength(), null));
-        }
-        try (ClassicHttpResponse reply = client.executeOpen(minio, relayed, null)) {
-            response.setStatus(reply.getCode());
-            for (Header header : reply.getHeaders()) {
-                String name = header.getName().toLowerCase(Locale.ROOT);
-                if (!OF_ONE_HOP.contains(name) || (name.equals("content-length") && !listing)) {
-                    response.getHeaders().put(header.getName(), header.getValue());
-                }
-            }
-            if (reply.getEntity() == null) {
-                return;
-            }
-            if (listing) {
-                String page = EntityUtils.toString(reply.getEntity(), StandardCharsets.UTF_8);
-                body.write(pieced.withWholeSizes(page).getBytes(StandardCharsets.UTF_8));
-            } else {
-                IOUtils.copy(reply.getEntity().getContent(), body, BUFFER_BYTES);
-            }
-        } catch (ParseException e) {
-            throw new IOException(e);
-        }
     }
 }

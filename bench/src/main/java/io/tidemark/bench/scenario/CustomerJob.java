@@ -16,6 +16,7 @@ import io.tidemark.bench.scenario.CustomerMeter.Step;
 import io.tidemark.bench.traffic.IndexKind;
 import io.tidemark.bench.traffic.Ingest;
 import io.tidemark.bench.traffic.Lookups;
+import io.tidemark.bench.traffic.QuestionMix;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.client.IndexDefinition;
 import io.tidemark.client.Table;
@@ -34,6 +35,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The main job on the customer's table, once, on a fresh cluster: the take-in, both builds, lookups, and every check. */
@@ -48,6 +50,12 @@ public final class CustomerJob implements AutoCloseable {
     private static final int POSTCODES_PER_SECOND = 1;
     /** An analyst's page. Each row lies in another file, and costs requests of its own. */
     private static final int ROWS_OF_A_POSTCODE = 100;
+
+    private static final int MOST_KEYS_PROBED = 2_000;
+    /** A page cannot show that a row is missing, so some rare postcodes are read whole. */
+    private static final int POSTCODES_PROBED = 2;
+
+    private static final int ROWS_OF_A_RARE_POSTCODE = 10;
 
     public enum Way {
         FOLLOW,
@@ -134,32 +142,40 @@ public final class CustomerJob implements AutoCloseable {
         }
 
         public List<String> describe() {
-            Latency writes = commits.duringJobMs().write();
             return List.of(
                     describe("take-in", takeIn),
                     describe("builds", builds),
                     describe("both", job),
-                    String.format(
-                            Locale.ROOT,
-                            "commits  %d of %d passed; during the job p50 %.0f ms, p99 %.0f ms of %d; afterwards %.0f and %.0f ms",
-                            commits.passed(),
-                            commits.due(),
-                            writes.p50(),
-                            writes.p99(),
-                            writes.count(),
-                            commits.whenReadyMs().write().p50(),
-                            commits.whenReadyMs().write().p99()),
+                    describe(commits),
                     describe(lookups.getFirst()),
                     describe(lookups.getLast()),
-                    "checked  " + checked.answers() + " answers" + (verified.isEmpty() ? ": " : " and both indexes: ")
-                            + (checked.faults() - checked.failedLookups()) + " faults",
+                    describe(checked, verified),
                     "missed   " + (missed().isEmpty() ? "nothing" : String.join("; ", missed())));
+        }
+
+        private static String describe(Commits commits) {
+            Latency writes = commits.duringJobMs().write();
+            return String.format(
+                    Locale.ROOT,
+                    "commits  %d of %d passed; during the job p50 %.0f ms, p99 %.0f ms of %d; afterwards %.0f and %.0f ms",
+                    commits.passed(),
+                    commits.due(),
+                    writes.p50(),
+                    writes.p99(),
+                    writes.count(),
+                    commits.whenReadyMs().write().p50(),
+                    commits.whenReadyMs().write().p99());
+        }
+
+        private static String describe(Judge.Verdict checked, List<JsonNode> verified) {
+            return "checked  " + checked.answers() + " answers" + (verified.isEmpty() ? ": " : " and both indexes: ")
+                    + (checked.faults() - checked.failedLookups()) + " faults";
         }
 
         private static String describe(String name, Step step) {
             return String.format(
                     Locale.ROOT,
-                    "%-8s %.1f s, %.1f core-seconds, %.3f%% of the table read (%.3f%% with later files), %.1f requests a file, %d got 503",
+                    "%-8s %.1f s, %.1f core-seconds, %.3f%% of the table read (%.3f%% with later files), %.1f requests a file, %d got 503, $%.2f for all requests",
                     name,
                     step.seconds(),
                     step.nodes().coreSeconds(),
@@ -168,6 +184,9 @@ public final class CustomerJob implements AutoCloseable {
                     step.requestsPerFile(),
                     step.store().values().stream()
                             .mapToLong(Requests::throttled)
+                            .sum(),
+                    step.store().values().stream()
+                            .mapToDouble(Requests::dollars)
                             .sum());
         }
 
@@ -232,7 +251,12 @@ public final class CustomerJob implements AutoCloseable {
         Step job = meter.read();
         Window duringJob = Window.since(start);
         boolean outlasted = !stopping.isDone();
-        rig.console().say("%s", Result.describe("both", job));
+        // A run at full size takes long and may not end, so each figure is shown once it is known.
+        show(Result.describe("both", job));
+        job.store().forEach((part, requests) -> show(part + ": " + requests));
+        job.jobs().forEach((kind, cost) -> show(kind + ": " + cost));
+        built.indexes()
+                .forEach(index -> show(index.path("name").asText() + " locked for " + index.path("lock_ms") + " ms"));
 
         double lag = trial.get("").at("/follows/lag_seconds").asDouble();
         List<String> away = reads.withNoWorker() ? rig.faults().workers() : List.of();
@@ -248,27 +272,35 @@ public final class CustomerJob implements AutoCloseable {
         rig.console().say("The writers have stopped");
         double catchUp = awaitFresh(trial);
         List<Asked> lookups = scheduler.await(asking);
+        lookups.forEach(asked -> show(Result.describe(asked)));
+        Ingest ingest = trial.ingest();
+        Commits commits = new Commits(
+                ingest.begun(),
+                trial.ledger().size(),
+                ingest.retries(),
+                outlasted,
+                CommitLatency.within(ingest, List.of(duringJob)),
+                CommitLatency.within(ingest, List.of(whenReady)));
+        show(Result.describe(commits) + "; the longest "
+                + Math.round(commits.duringJobMs().write().max()) + " ms");
         if (!away.isEmpty()) {
             rig.faults().restart(away);
         }
-        trial.drain(both);
+        Judge.Verdict answers = judgeAnswers(trial);
+        show(Result.describe(answers, List.of()));
         List<JsonNode> verified = verify ? scheduler.map(both, both.size(), trial::verify) : List.of();
-        Judge.Verdict verdict = trial.verdict(verified.stream()
-                .map(result -> result.required("rows").asLong())
-                .toList());
-        Ingest ingest = trial.ingest();
+        Judge.Verdict verdict = trial.judge()
+                .verdict(
+                        answers.liveRows(),
+                        verified.stream()
+                                .map(result -> result.required("rows").asLong())
+                                .toList());
         return new Result(
                 takenIn,
                 builds,
                 job,
                 IndexBuild.longestLockMs(List.of(built)),
-                new Commits(
-                        ingest.begun(),
-                        trial.ledger().size(),
-                        ingest.retries(),
-                        outlasted,
-                        CommitLatency.within(ingest, List.of(duringJob)),
-                        CommitLatency.within(ingest, List.of(whenReady))),
+                commits,
                 source == null ? null : new Source(source.compactions(), source.expiredSnapshots(), lag, catchUp),
                 lookups,
                 verified,
@@ -282,6 +314,31 @@ public final class CustomerJob implements AutoCloseable {
         if (source != null) {
             source.close();
         }
+    }
+
+    private void show(String line) {
+        rig.console().say("%s", line);
+    }
+
+    private Judge.Verdict judgeAnswers(Trial trial) {
+        QuestionMix questions = trial.questions();
+        try {
+            trial.drain(both);
+            trial.probe(
+                    both.getFirst(),
+                    Stream.generate(() -> questions.next(both.getFirst()))
+                            .limit(Math.min(MOST_KEYS_PROBED, lake.firstFileCount() / 10))
+                            .toList());
+            trial.probe(
+                    both.getLast(),
+                    Stream.generate(() -> questions.postcodeWith(ROWS_OF_A_RARE_POSTCODE))
+                            .limit(POSTCODES_PROBED)
+                            .toList());
+        } catch (TidemarkException e) {
+            // The answers so far are still worth judging.
+            trial.judge().fault("The checks after ingest failed: " + e);
+        }
+        return trial.verdict();
     }
 
     private Supplier<Trial.Opening> prepareToImport() {

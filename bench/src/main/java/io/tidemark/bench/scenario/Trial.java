@@ -37,6 +37,7 @@ import java.util.stream.Stream;
 /** A freshly imported benchmark table, with its writers, its upkeep and the judge of its answers. */
 public final class Trial implements AutoCloseable {
     private static final int PARALLEL_CHECKS = 8;
+    private static final int PARALLEL_PROBES = 32;
     private static final int MOST_PROBES = 10_000;
     private static final Duration DEBT_PATIENCE = Duration.ofMinutes(2);
 
@@ -295,7 +296,7 @@ public final class Trial implements AutoCloseable {
                     && rig.scheduler().since(start).compareTo(DEBT_PATIENCE) < 0) {
                 rig.scheduler().sleep(Duration.ofMillis(100));
             }
-            Lookups lookups = lookups(kind);
+            Lookups lookups = probing(kind);
             List<Question> probes = new ArrayList<>(List.of(questions.next(kind)));
             if (kind == IndexKind.KEY) {
                 int stride = Math.ceilDiv(ledger.size() + 1, MOST_PROBES);
@@ -304,11 +305,25 @@ public final class Trial implements AutoCloseable {
                         .forEach(commit -> probes.add(questions.keyOfBatch(commit.batch())));
             }
             rig.scheduler()
-                    .map(probes, PARALLEL_CHECKS, probe -> lookups.ask(probe, OptionalLong.empty(), System.nanoTime()));
+                    .map(probes, PARALLEL_PROBES, probe -> lookups.ask(probe, OptionalLong.empty(), System.nanoTime()));
             if (lookups.totals().scanning() > 0) {
                 judge.fault("The " + kind.indexName() + " index still lacks files after ingest: " + lookups.totals());
             }
         }
+    }
+
+    /** Judges questions beyond those that were timed, with no limit on their rows. */
+    void probe(IndexKind kind, List<Question> probes) {
+        Lookups lookups =
+                new Lookups(table, instants, kind, workload, ledger, judge, Integer.MAX_VALUE).withFewColumns();
+        rig.scheduler()
+                .map(probes, PARALLEL_PROBES, probe -> lookups.ask(probe, OptionalLong.empty(), System.nanoTime()));
+    }
+
+    private Lookups probing(IndexKind kind) {
+        return workload.shape().width() == TableShape.Width.CUSTOMER
+                ? lookups(kind).withFewColumns()
+                : lookups(kind);
     }
 
     /** Has the service compare an index with a scan. */

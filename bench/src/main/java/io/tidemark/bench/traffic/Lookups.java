@@ -60,7 +60,7 @@ public final class Lookups {
     private final Ledger ledger;
     private final Judge judge;
     private final int limit;
-    private final boolean covering;
+    private boolean fewColumnsOnly;
     private final List<String> columnNames;
     private final Samples latencies = new Samples();
     private final Samples firstRows = new Samples();
@@ -74,9 +74,15 @@ public final class Lookups {
         this.ledger = ledger;
         this.judge = judge;
         this.limit = limit;
-        this.covering = kind.covering();
+        this.fewColumnsOnly = kind.covering();
         this.columnNames =
                 workload.rows().columns().stream().map(column -> column.name()).toList();
+    }
+
+    /** For checks of many keys, where a whole row costs megabytes. */
+    public Lookups withFewColumns() {
+        fewColumnsOnly = true;
+        return this;
     }
 
     /** Asks in an open loop until the returned action is run. */
@@ -92,8 +98,8 @@ public final class Lookups {
     public long ask(Question question, OptionalLong at, long dueNanos) {
         Read read = at.isPresent() ? instants.at(at.getAsLong()) : Read.latest();
         boolean point = question instanceof Question.Key || question instanceof Question.Keys;
-        List<String> columns = point && !covering ? columnNames : FEW_COLUMNS;
-        if (!point || covering) {
+        List<String> columns = point && !fewColumnsOnly ? columnNames : FEW_COLUMNS;
+        if (!point || fewColumnsOnly) {
             read = read.columns(columns.toArray(String[]::new)).limit(limit);
         }
         long acknowledged = ledger.highestInstant();

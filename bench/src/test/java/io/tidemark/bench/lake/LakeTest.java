@@ -70,7 +70,7 @@ class LakeTest {
         assertThat(asClustersSeeIt.get(key)).isEqualTo(whole.toByteArray());
         // A request is counted once its bytes have been sent.
         await().untilAsserted(() -> assertThat(s3.requests(Lake.Part::of).get(Lake.Part.FIRST_FILES))
-                .isEqualTo(new Requests(1, 0, whole.size(), 0)));
+                .isEqualTo(new Requests(1, 0, 0, whole.size(), 0)));
         List<ObjectInfo> listed = asClustersSeeIt.list("data/", 100);
         assertThat(listed.stream().mapToLong(ObjectInfo::size).sum()).isEqualTo(lake.firstBytes());
     }

@@ -2,20 +2,17 @@ package io.tidemark.bench.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.bench.rig.ImitatedS3;
 import io.tidemark.bench.rig.RigOptions;
 import io.tidemark.bench.rig.SmallServer;
 import io.tidemark.bench.workload.TableShape;
 import io.tidemark.core.SystemScheduler;
-import io.tidemark.minio.MinioServer;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Stores;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -29,15 +26,14 @@ class SharesTest {
 
     @Test
     void theSharesOfTwoMachinesAreTheWholeLake() {
-        assumeTrue(MinioServer.isRequiredOrInstalled());
         long pid = ProcessHandle.current().pid();
         String network = "127." + (1 + pid / 256 % 250) + "." + pid % 256;
         List<String> machines = List.of(network + ".2:19000", network + ".3:19000");
         try (SystemScheduler scheduler = new SystemScheduler();
                 ImitatedS3 one = storeAt(machines.get(0), scheduler);
                 ImitatedS3 two = storeAt(machines.get(1), scheduler);
-                SmallServer _ = serve(one, scheduler, IntStream.of(0, 2));
-                SmallServer _ = serve(two, scheduler, IntStream.of(1, 3))) {
+                SmallServer _ = serve(one, scheduler, machines.get(0), 1);
+                SmallServer _ = serve(two, scheduler, machines.get(0), 9)) {
             Lake lake = new Lake(one, new Shares(scheduler, machines), SHAPE);
 
             assertThat(lake.folderUris()).hasSize(2);
@@ -65,7 +61,10 @@ class SharesTest {
         return new ImitatedS3(CommandLine.populateCommand(new RigOptions(), "--listen", address), scheduler);
     }
 
-    private static SmallServer serve(ImitatedS3 s3, SystemScheduler scheduler, IntStream files) {
-        return Shares.serve(s3, SHAPE, CompletableFuture.completedFuture(Lake.writeShare(s3, scheduler, SHAPE, files)));
+    private static SmallServer serve(ImitatedS3 s3, SystemScheduler scheduler, String dealer, int mostFiles) {
+        CompletableFuture<List<DataFile>> written = new CompletableFuture<>();
+        SmallServer server = Shares.serve(s3, SHAPE, written);
+        written.complete(Lake.writeShare(s3, scheduler, SHAPE, Shares.numbersFrom(dealer, mostFiles)));
+        return server;
     }
 }
