@@ -111,3 +111,14 @@ The second lease took 434 core-hours. Before the next one:
 - The benchmark should print its lookups and judge its answers before `verify`, and its check of each commit should run wider: that took six minutes.
 - `verify` must spread over prefixes, and a 503 must not set a worker aside.
 - Writing the table takes 12 minutes on a usual host and 25 on the slowest, which a short trial did not predict. Stores that have finished should write for the others.
+
+## The third lease: its question
+
+**At full size, are the followed job's answers right, do both indexes verify, and what takes the two fifths of the CPU that is in no task?** On one machine a warm worker has only a fifth of its CPU outside tasks, so that cannot be profiled there. The machines are the same 420 cores, with no spares.
+
+The rig changed first:
+
+- **A share no longer runs MinIO.** Its gateway keeps the objects in a folder itself (`FolderS3`), at one buffer of 128 KB for each request. That is our own imitation and no real store: it syncs nothing, and checks neither signatures nor checksums. The main store is one too. The source's metadata, its later files and the uploads are still on a real MinIO.
+- **The main store deals out the files' numbers,** so a slow host writes fewer, and takes a smaller part of the prefixes' limit.
+- **A row costs 2.3 µs to write, where it cost 3.7** on the same two cores. The writer no longer tries a dictionary for a column that has none in the template. Of 80 row groups, all were byte for byte the stock writer's.
+- **Answers are judged before `verify`.** The check of each commit asks for three columns, 32 at a time, where it fetched whole rows of 17 MB, eight at a time. Up to 2,000 more keys are judged, and two rare postcodes are read whole, since a page of 100 rows cannot show that one is missing.
