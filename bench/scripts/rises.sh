@@ -26,10 +26,10 @@ rise() {
 
 narrow=(--rows 10000000)
 wide=(--table wide --rows 500000 --rows-per-file 32768 --rows-per-commit 300)
-rise folder-narrow 0-1 --cpus 2-5 "${narrow[@]}" &
-rise folder-wide 6-7 --cpus 8-9 "${wide[@]}" &
-rise minio-narrow 10-11 --cpus 12-13 --minio --minio-cpus 14-15 "${narrow[@]}" &
-rise minio-wide 16-17 --cpus 18-19 --minio --minio-cpus 20-21 "${wide[@]}" &
-rise minio-followed 22-23 --cpus 24-25 --minio --minio-cpus 26 --follow --key none --rows 8000000 --rows-per-commit 3000 &
-rise minio-delayed 28-29 --cpus 30-31 --minio --minio-cpus 27 --store-delay "${narrow[@]}" &
+rise folder-narrow 0-1 --cpus 2-4 "${narrow[@]}" &
+rise minio-delayed 6-7 --cpus 8-9 --minio --minio-cpus 5 --store-delay "${narrow[@]}" &
+rise folder-wide 10-11 --cpus 12-13 "${wide[@]}" &
+rise minio-narrow 14-15 --cpus 16-17 --minio --minio-cpus 18-19 "${narrow[@]}" &
+rise minio-wide 20-21 --cpus 22-23 --minio --minio-cpus 24-25 "${wide[@]}" &
+rise minio-followed 26-27 --cpus 28-29 --minio --minio-cpus 30-31 --follow --key none --rows 8000000 --rows-per-commit 3000 &
 wait
