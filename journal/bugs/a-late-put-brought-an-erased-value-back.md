@@ -16,4 +16,19 @@ A sequencer marks a slot if any of its puts is open, has failed or took 3 s when
 
 **Tests.** `StalledPutTest.aPutThatIsOnItsWayCannotLandAfterAPurge` and the next, with the mutations `late-put-marked` and `lost-puts-marked`; `S3StoreTest.whatAStubHasReplaced…`.
 
-**Since then.** Marks and stubs are gone, with those tests. [The log by terms](../decisions/the-log-by-terms.md#late-puts) destroys the key of trimmed slots, which closes both windows. A put of a numbered log that is still on its way after the upgrade and a purge can land, as in 0.5.0.
+**Since then.** Marks and stubs are gone, with those tests. [The log by terms](../decisions/the-log-by-terms.md#late-puts) destroys the key of trimmed slots, which closes both windows. 
+
+## The puts of a numbered log
+
+Those have no key, so one could still land after a purge that had said that nothing was left, before the upgrade or after it.
+
+| Option | Verdict |
+| --- | --- |
+| Stubs at all the numbered names, when the log is sealed | One put for every slot that the table ever had, and for its copy. A draft's name has a token that the trim has forgotten, so drafts cannot be covered at all. |
+| Refuse a purge below level 6 | It would hold up an erasure that works, and a put can land after the upgrade too. |
+| A bucket policy that denies the prefix | Tidemark may not change a bucket's policy. |
+| **The purge names the log until such a put would be refused** | Chosen. S3, MinIO and Ceph document that they refuse a request 15 minutes after its signature. We did not try that on them. |
+
+So a late put can still land, and the next trim deletes it, but no purge calls itself complete before then. `LateSlots` waits an hour from the rise to level 6, by the wall clock, since objects have no times here. That is now a stated assumption.
+A sequencer that was frozen for that whole hour can sign its put afterwards. It is then in the position of any frozen writer that uploads an erased row late, and `unerased` names what it wrote.
+The test is `EarlierDataTest.aPurgeNamesTheLog…`.

@@ -42,6 +42,7 @@ public final class AllMigrations implements Migrations {
             StrayReceipts.moveToMainStore(term);
             new OldTimeUnits(term.node()).noteIfSound(term);
             new ForgottenOriginals(term.node(), term.state()).list(leadership.imports());
+            LateSlots.noteTheEnd(term);
         }
     }
 
@@ -58,6 +59,7 @@ public final class AllMigrations implements Migrations {
 
     @Override
     public Stream<Unerased.Holder> unerased(Storage node, TableState table) {
-        return new ForgottenOriginals(node, table).untilListed();
+        return Stream.concat(
+                new ForgottenOriginals(node, table).untilListed(), new LateSlots(node, table).untilRefused());
     }
 }

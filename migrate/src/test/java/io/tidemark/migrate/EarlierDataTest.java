@@ -17,6 +17,7 @@ import io.tidemark.engine.receipts.ReceiptArchiver;
 import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schemas;
+import io.tidemark.store.Locations;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
@@ -48,7 +49,13 @@ class EarlierDataTest {
 
     private final Map<String, Server> reachable = new ConcurrentHashMap<>();
     private final Set<String> inADataStore = ConcurrentHashMap.newKeySet();
+    private volatile boolean logsAreOnS3;
     private final ObjectStore store = new ForwardingStore(new MemoryStore()) {
+        @Override
+        public String uriOf(String location) {
+            return logsAreOnS3 && !Locations.isUri(location) ? "s3://bucket/" + location : super.uriOf(location);
+        }
+
         @Override
         public StoreHealth health() {
             return new StoreHealth() {
@@ -123,6 +130,25 @@ class EarlierDataTest {
                 assertThat(now.server.table("imported").leader().url()).isEqualTo("new");
                 assertThat(now.server.table("later").leader()).isEqualTo(later.leader());
             }
+        }
+    }
+
+    @Test
+    void aPurgeNamesTheLogUntilS3WouldRefuseALatePutOfTheNumberedOne() {
+        logsAreOnS3 = true;
+        try (RunningServer now = current(FeatureLevel.LEAST)) {
+            create(now, "earlier", List.of());
+            assertThat(unerased(now, "earlier")).singleElement().asString().contains("/log/", "upgrade every node");
+
+            now.agreedLevel = FeatureLevel.NEWEST;
+            TableState raised = awaitNewestLevel(now, "earlier");
+            create(now, "later", List.of());
+            assertThat(unerased(now, "earlier")).singleElement().asString().contains("/log/", "purge again after");
+            assertThat(unerased(now, "later")).isEmpty();
+
+            long anHourEarlier = HeaderNote.NUMBERED_UNTIL.in(raised.header()).orElseThrow() - 3_600_000;
+            record(now, "earlier", TableAltered.noting(HeaderNote.NUMBERED_UNTIL, anHourEarlier));
+            assertThat(unerased(now, "earlier")).isEmpty();
         }
     }
 

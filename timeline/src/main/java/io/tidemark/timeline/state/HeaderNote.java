@@ -56,6 +56,10 @@ public record HeaderNote<T>(String name, Class<T> type, Function<String, T> pars
     /** In which a followed Delta table's writers have meant the partitions' times that name none. From level 6 on. */
     public static final HeaderNote<String> PARTITION_ZONE = text("tidemark.partition-zone");
 
+    /** When a table on S3 left its numbered log, in milliseconds. */
+    public static final HeaderNote<Long> NUMBERED_UNTIL =
+            new HeaderNote<>("tidemark.numbered-until", Long.class, Long::valueOf);
+
     static final HeaderNote<Boolean> KEEP_FILES = flag("tidemark.keep-files");
     static final HeaderNote<String> DROPPED_BY = text("tidemark.dropped-by");
 
@@ -76,6 +80,7 @@ public record HeaderNote<T>(String name, Class<T> type, Function<String, T> pars
             RELEASED_LISTS,
             SOUND_FIRST_DELETES,
             PARTITION_ZONE,
+            NUMBERED_UNTIL,
             KEEP_FILES,
             DROPPED_BY);
     public static final Set<String> NAMES = ALL.stream().map(HeaderNote::name).collect(Collectors.toUnmodifiableSet());
