@@ -20,10 +20,12 @@ import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Stamp;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.packed.PackedTexts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -74,7 +76,11 @@ public final class Cleanup {
     }
 
     /** Objects that neither the state at an instant nor a later one names. */
-    public record Doomed(long instant, List<String> locations) {}
+    public record Doomed(long instant, List<String> locations) {
+        public Doomed only(Predicate<String> kept) {
+            return new Doomed(instant, PackedTexts.of(locations.stream().filter(kept)));
+        }
+    }
 
     /** All of a round but the deleting. */
     public Doomed mark(Retention retention, long furthestHorizon, Effort effort) {
@@ -86,11 +92,11 @@ public final class Cleanup {
         term.lifetime().attempt("Archiving receipts", () -> new ReceiptArchiver(term).archiveIfDue(effort.patience()));
         term.lifetime().attempt("Storing receipts", () -> new ReceiptArchiver(term).storeRequests(effort.patience()));
         Doomed unnamed = mark(term.confirmedState(), incoming, effort);
+        Predicate<String> isScratch = Set.copyOf(scratch)::contains;
         return new Doomed(
                 unnamed.instant(),
-                Stream.concat(unnamed.locations().stream(), scratch.stream())
-                        .distinct()
-                        .toList());
+                PackedTexts.of(
+                        Stream.concat(unnamed.locations().stream().filter(isScratch.negate()), scratch.stream())));
     }
 
     /** The steps of {@link #mark} that erasure cannot do without, for a term that may end before its first round. */
@@ -264,44 +270,46 @@ public final class Cleanup {
     }
 
     /** An upload store that is away must not keep the other stores' garbage. Whoever asked for a round hears of it. */
-    private List<String> listUploads(TableState state, Effort effort) {
+    private void listUploads(TableState state, Effort effort, Consumer<List<String>> stretches) {
+        LongSummaryStatistics open = new LongSummaryStatistics();
         try {
-            return listings.of(state, state.paths().uploads(), effort);
+            listings.forEachStretch(state, state.paths().uploads(), effort, uploads -> {
+                uploads.stream()
+                        .flatMap(location -> state.paths().uploadOf(location).stream())
+                        .filter(state.ledger()::canStillCommit)
+                        .mapToLong(UploadName::basis)
+                        .forEach(open);
+                stretches.accept(uploads);
+            });
         } catch (TidemarkException e) {
             if (effort != Effort.BACKGROUND || e.code() != ErrorCode.UNAVAILABLE) {
                 throw e;
             }
             LOG.warn("The uploads of table {} wait for a later round of cleanup. {}", state.name(), e.getMessage());
-            return List.of();
         }
+        oldestOpenUpload = open.getMin();
     }
 
     private Doomed mark(TableState state, List<String> incoming, Effort effort) {
-
-        List<String> uploads = listUploads(state, effort);
-        oldestOpenUpload = uploads.stream()
-                .flatMap(location -> state.paths().uploadOf(location).stream())
-                .filter(state.ledger()::canStillCommit)
-                .mapToLong(UploadName::basis)
-                .min()
-                .orElse(Long.MAX_VALUE);
-        List<String> work = listings.of(state, state.paths().work(), effort);
+        List<String> doomed = new PackedTexts();
+        Consumer<List<String>> judge =
+                stretch -> stretch.stream().filter(garbageAmong(state, stretch)).forEach(doomed::add);
+        listUploads(state, effort, judge);
+        listings.forEachStretch(state, state.paths().work(), effort, judge);
         List<String> plans = listings.of(state, state.paths().plans(), effort);
         List<String> iceberg = listings.of(state, state.paths().iceberg(), effort);
-        List<String> listed = Stream.of(uploads, work, plans, iceberg, incoming)
-                .flatMap(List::stream)
-                .toList();
+        List<String> listed =
+                Stream.of(plans, iceberg, incoming).flatMap(List::stream).toList();
         Predicate<String> garbage = garbageAmong(state, listed);
         Set<String> oldCopies = oldCopiesOfRows(state, plans);
         Set<String> ofLostHistory = ofLostHistory(state, plans);
-        return new Doomed(
-                state.instant(),
-                listed.stream()
-                        .filter(location -> garbage.test(location)
-                                || oldCopies.contains(location)
-                                || PlanObjects.isCopyOfExpiredRows(term.node(), state, location)
-                                || ofLostHistory.contains(location))
-                        .toList());
+        listed.stream()
+                .filter(location -> garbage.test(location)
+                        || oldCopies.contains(location)
+                        || PlanObjects.isCopyOfExpiredRows(term.node(), state, location)
+                        || ofLostHistory.contains(location))
+                .forEach(doomed::add);
+        return new Doomed(state.instant(), doomed);
     }
 
     /** A plan may be newer than the state that the round began with, but not than one that is confirmed after the listing. */
@@ -341,12 +349,17 @@ public final class Cleanup {
         // A job that began earlier works on an earlier state, which may still name these objects.
         term.awaitCondition(
                 () -> term.state().pins().headMap(doomed.instant(), true).isEmpty());
-        term.scheduler().map(Groups.ofSize(doomed.locations(), OBJECTS_PER_REQUEST), PARALLEL_DELETES, group -> {
+        List<String> all = doomed.locations();
+        List<Integer> starts = Stream.iterate(0, start -> start < all.size(), start -> start + OBJECTS_PER_REQUEST)
+                .toList();
+        term.scheduler().map(starts, PARALLEL_DELETES, start -> {
             if (!term.lifetime().alive()) {
                 throw Term.ended();
             }
-            term.node().store().delete(group);
-            return group;
+            term.node()
+                    .store()
+                    .delete(List.copyOf(all.subList(start, Math.min(all.size(), start + OBJECTS_PER_REQUEST))));
+            return start;
         });
     }
 }

@@ -1,8 +1,8 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.core.Heap;
 import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.format.part.TablePaths;
-import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.TableLog;
@@ -14,9 +14,11 @@ import java.util.List;
  */
 public final class DroppedTableObjects {
     private final ObjectStore store;
+    private final Heap heap;
     private final Timeline timeline;
 
-    public DroppedTableObjects(ObjectStore store, Timeline timeline) {
+    public DroppedTableObjects(ObjectStore store, Heap heap, Timeline timeline) {
+        this.heap = heap;
         this.store = store;
         this.timeline = timeline;
     }
@@ -29,9 +31,7 @@ public final class DroppedTableObjects {
                     head.state().paths().incoming(),
                     FooterPacks.folderOf(head.state().id()),
                     ReleasedFiles.witnessFolder(head.state().paths()))) {
-                store.delete(store.list(folder, Integer.MAX_VALUE).stream()
-                        .map(ObjectInfo::location)
-                        .toList());
+                Stretches.of(store, folder, heap).forEach(store::delete);
             }
         }
         timeline.keepOnlyACheckpoint(head);

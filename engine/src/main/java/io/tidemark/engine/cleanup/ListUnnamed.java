@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * round, which has another salt.
  *
  * @param named the ascending hashes of their locations
- * @param after where a stretch of at most {@code limit} objects begins, or null for the whole folder
+ * @param after where a stretch of at most {@code limit} objects begins, or null for the whole folder. The last object of a
+ *     full stretch is given even if it is named, since the next one begins there.
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record ListUnnamed(
@@ -42,16 +43,22 @@ public record ListUnnamed(
                         .toArray());
     }
 
+    ListUnnamed stretch(String start, int length) {
+        return new ListUnnamed(folder, salt, named, start, length);
+    }
+
     @Override
     public Found run(Storage node) {
         try {
             List<ObjectInfo> all = after == null
                     ? node.store().list(folder, Integer.MAX_VALUE)
                     : node.store().listAfter(folder, after, limit);
+            String end = after != null && all.size() == limit ? all.getLast().location() : null;
             return new Found(
                     all.stream()
                             .map(ObjectInfo::location)
-                            .filter(location -> Arrays.binarySearch(named, hash(salt, location)) < 0)
+                            .filter(location ->
+                                    location.equals(end) || Arrays.binarySearch(named, hash(salt, location)) < 0)
                             .toList(),
                     all.size(),
                     null);

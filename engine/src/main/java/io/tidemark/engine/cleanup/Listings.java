@@ -13,13 +13,14 @@ import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.LongFunction;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Lists a table's folders for cleanup. A worker lists a long one, and sends back only what may be garbage. Of a huge one, each round takes a stretch. */
@@ -51,26 +52,53 @@ final class Listings {
         }
     }
 
-    /** At least those objects that the state does not name, or in a huge folder some of them. Throws {@code unavailable} if a store of the folder is away. */
+    /** As {@link #forEachStretch}, for a folder whose objects are judged together. */
     List<String> of(TableState state, String folder, Effort effort) {
+        List<String> all = new ArrayList<>();
+        forEachStretch(state, folder, effort, all::addAll);
+        return all;
+    }
+
+    /** Gives at least those objects that the state does not name, or in a huge folder some of them. Throws {@code unavailable} if a store of the folder is away. */
+    void forEachStretch(TableState state, String folder, Effort effort, Consumer<List<String>> stretches) {
         if (isHuge(state)
                 && List.of(state.paths().work(), state.paths().uploads()).contains(folder)) {
-            return ofHuge(state, folder, effort);
+            ofHuge(state, folder, effort, stretches);
+            return;
+        }
+        if (term.board().slots() == 0) {
+            Stretches.of(term.node().store(), folder, term.scheduler().heap()).forEach(stretches);
+            return;
         }
         long longFrom = Math.ceilDiv(term.settings().taskRows(), TASK_ROWS_PER_OBJECT) + 1;
-        if (lastLengths.getOrDefault(folder, 0) < longFrom || term.board().slots() == 0) {
-            int limit = term.board().slots() == 0 ? Integer.MAX_VALUE : Math.toIntExact(longFrom);
-            List<ObjectInfo> first = term.node().store().list(folder, limit);
+        if (lastLengths.getOrDefault(folder, 0) < longFrom) {
+            List<ObjectInfo> first = term.node().store().list(folder, Math.toIntExact(longFrom));
             lastLengths.put(folder, first.size());
-            if (first.size() < limit) {
-                return first.stream().map(ObjectInfo::location).toList();
+            if (first.size() < longFrom) {
+                stretches.accept(first.stream().map(ObjectInfo::location).toList());
+                return;
             }
         }
-        ListUnnamed.Found found = onAWorker(
-                pin -> ListUnnamed.of(folder, pin, NamedObjects.of(state, FileQuery.without(FileTrait.OUTSIDE_STORE))),
-                effort);
-        lastLengths.put(folder, found.listed());
-        return found.locations();
+        ofLong(state, folder, effort, stretches);
+    }
+
+    private void ofLong(TableState state, String folder, Effort effort, Consumer<List<String>> stretches) {
+        int length = Stretches.length(term.scheduler().heap());
+        try (Job job = Job.pinned(term, Pin.Kind.CLEAN, effort.patience())) {
+            ListUnnamed whole = ListUnnamed.of(
+                    folder, job.pin(), NamedObjects.of(state, FileQuery.without(FileTrait.OUTSIDE_STORE)));
+            int listed = 0;
+            for (String after = folder; ; ) {
+                ListUnnamed.Found found = onAWorker(job, whole.stretch(after, length));
+                stretches.accept(found.locations());
+                listed += found.listed();
+                if (found.listed() < length || found.locations().isEmpty()) {
+                    break;
+                }
+                after = found.locations().getLast();
+            }
+            lastLengths.put(folder, listed);
+        }
     }
 
     private boolean isHuge(TableState state) {
@@ -81,18 +109,20 @@ final class Listings {
     }
 
     /** A term begins at a random name, since terms may be too short for a pass. Names begin with a hash. */
-    private List<String> ofHuge(TableState state, String folder, Effort effort) {
-        Set<String> found = expired.stream()
+    private void ofHuge(TableState state, String folder, Effort effort, Consumer<List<String>> stretches) {
+        Set<String> expected = expired.stream()
                 .filter(location -> location.startsWith(folder))
                 .collect(Collectors.toCollection(TreeSet::new));
-        expired.removeAll(found);
-        int stretch = PAGES_PER_STRETCH * term.settings().filesPerPage();
+        expired.removeAll(expected);
+        stretches.accept(List.copyOf(expected));
+        int perRound = PAGES_PER_STRETCH * term.settings().filesPerPage();
+        int stretch = Math.min(perRound, Stretches.length(term.scheduler().heap()));
         double share = (double) PASSES_PER_PERIOD_OF_ERASURE
                 * term.settings().cleanMillis()
                 / (state.header().retention().eraseSeconds() * 1000 + 1);
         double wanted = effort == Effort.PURGE || share >= 1
                 ? Double.POSITIVE_INFINITY
-                : Math.max(stretch, share * state.files().stored().files());
+                : Math.max(perRound, share * state.files().stored().files());
         String start = stretchEnds.computeIfAbsent(
                 folder, _ -> folder + term.scheduler().uniqueName());
         String after = start;
@@ -101,10 +131,16 @@ final class Listings {
             ListUnnamed task = new ListUnnamed(folder, 0, new long[0], after, stretch);
             List<String> listed = (term.board().slots() == 0
                             ? available(task.run(term.node()))
-                            : onAWorker(_ -> task, effort))
+                            : onAWorker(task, effort))
                     .locations();
             Set<String> named = NamedObjects.among(state, listed);
-            listed.stream().filter(location -> !named.contains(location)).forEach(found::add);
+            // The last stretch of a pass may reach into its first.
+            boolean lapping = wrapped;
+            stretches.accept(listed.stream()
+                    .filter(location -> !named.contains(location)
+                            && !expected.contains(location)
+                            && !(lapping && location.compareTo(start) > 0))
+                    .toList());
             seen += listed.size();
             if (listed.size() < stretch && wrapped) {
                 break;
@@ -113,13 +149,16 @@ final class Listings {
             after = listed.size() < stretch ? folder : listed.getLast();
         }
         stretchEnds.put(folder, after);
-        return List.copyOf(found);
     }
 
-    private ListUnnamed.Found onAWorker(LongFunction<ListUnnamed> taskOfPin, Effort effort) {
+    private ListUnnamed.Found onAWorker(ListUnnamed task, Effort effort) {
         try (Job job = Job.pinned(term, Pin.Kind.CLEAN, effort.patience())) {
-            return available(job.await(job.run(taskOfPin.apply(job.pin()), new TaskGroup(Lane.UPKEEP, true))));
+            return onAWorker(job, task);
         }
+    }
+
+    private static ListUnnamed.Found onAWorker(Job job, ListUnnamed task) {
+        return available(job.await(job.run(task, new TaskGroup(Lane.UPKEEP, true))));
     }
 
     private static ListUnnamed.Found available(ListUnnamed.Found found) {

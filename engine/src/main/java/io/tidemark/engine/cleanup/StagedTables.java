@@ -183,7 +183,7 @@ public final class StagedTables {
         Timeline timeline = new Timeline(log, scheduler);
         if (wasGivenUp(timeline)) {
             LOG.info("Deleting {}, the files of a creation that was never committed", new TablePaths(id).incoming());
-            new DroppedTableObjects(store, timeline).delete();
+            new DroppedTableObjects(store, scheduler.heap(), timeline).delete();
             eraseOldVersions(id);
         }
     }

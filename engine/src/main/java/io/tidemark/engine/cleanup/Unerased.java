@@ -6,7 +6,6 @@ import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.lookup.MapNames;
 import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.format.part.TablePaths;
-import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.OldVersion;
 import io.tidemark.timeline.change.BackfillDivided;
 import io.tidemark.timeline.change.Change;
@@ -299,13 +298,15 @@ public record Unerased(NodeContext node, TableState state) {
 
     /** What the state names is accounted for by the state. */
     private Stream<Holder> unnamed(Predicate<String> named) {
-        List<String> unnamed = Stream.of(state.paths().incoming(), state.paths().root())
-                .flatMap(folder -> node.store().list(folder, Integer.MAX_VALUE).stream())
-                .map(ObjectInfo::location)
-                .filter(location -> !named.test(location))
-                .toList();
-        Garbage garbage = Garbage.recalling(node, state, unnamed);
-        return unnamed.stream().flatMap(location -> judge(location, garbage).stream());
+        return Stream.of(state.paths().incoming(), state.paths().root())
+                .flatMap(folder ->
+                        Stretches.of(node.store(), folder, node.scheduler().heap()))
+                .flatMap(stretch -> {
+                    List<String> unnamed =
+                            stretch.stream().filter(named.negate()).toList();
+                    Garbage garbage = Garbage.recalling(node, state, unnamed);
+                    return unnamed.stream().flatMap(location -> judge(location, garbage).stream());
+                });
     }
 
     private Optional<Holder> judge(String location, Garbage garbage) {

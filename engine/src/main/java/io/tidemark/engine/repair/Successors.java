@@ -49,9 +49,7 @@ public final class Successors {
                 location -> twinned.contains(location) || twinned.contains(Twins.of(location));
         List<String> forerunners =
                 doomed.locations().stream().filter(recordedDeletes).toList();
-        sweep.accept(new Cleanup.Doomed(
-                doomed.instant(),
-                doomed.locations().stream().filter(recordedDeletes.negate()).toList()));
+        sweep.accept(doomed.only(recordedDeletes.negate()));
         if (!forerunners.isEmpty()
                 && areSound(forerunners.stream().mapToLong(this::basisOf).min().orElseThrow(), doomed.instant())) {
             sweep.accept(new Cleanup.Doomed(doomed.instant(), forerunners));

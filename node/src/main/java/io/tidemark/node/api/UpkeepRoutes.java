@@ -135,9 +135,12 @@ record UpkeepRoutes(NodeContext context, Server server) {
 
     private ObjectNode withLeft(
             ObjectNode reply, TableState state, Function<Unerased, Stream<Unerased.Holder>> wanted, long limit) {
-        Stream<Unerased.Holder> holders =
-                Stream.concat(wanted.apply(new Unerased(context, state)), server.unerasedUntilMigrated(state));
-        List<Unerased.Holder> found = holders.limit(limit + 1).toList();
+        // Under a limit, Stream.concat would first buffer all the holders of a kind.
+        List<Unerased.Holder> found = Stream.of(
+                        wanted.apply(new Unerased(context, state)), server.unerasedUntilMigrated(state))
+                .flatMap(Function.identity())
+                .limit(limit + 1)
+                .toList();
         ArrayNode left = reply.putArray("left");
         found.stream()
                 .limit(limit)

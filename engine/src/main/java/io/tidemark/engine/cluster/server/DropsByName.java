@@ -43,7 +43,7 @@ public final class DropsByName {
         boolean released = new KeptDrops(node.store()).release(state, keptFor);
         if (released) {
             new DroppedIndexes(node.store(), state).forget();
-            new DroppedTableObjects(node.store(), dropped).delete();
+            new DroppedTableObjects(node.store(), node.scheduler().heap(), dropped).delete();
         }
         return released;
     }
