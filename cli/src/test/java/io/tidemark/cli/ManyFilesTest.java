@@ -50,6 +50,8 @@ class ManyFilesTest {
                 // The usual collector needs a larger heap, and that would take twice the files.
                 .serverJvmOptions(List.of("-XX:+UseG1GC"))
                 .workerHeapMib(768)
+                // Each command must have room beside a round of cleanup and its checkpoint.
+                .nodeArguments(List.of("--set", "clean_millis=5000"))
                 .allow(Files.createDirectories(folder.resolve("lake")).toString())
                 .build());
         shell = new Shell(folder, Map.of("TIDEMARK_SERVER", cluster.serverUrls().getFirst()));

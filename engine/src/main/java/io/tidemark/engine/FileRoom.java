@@ -71,9 +71,15 @@ public final class FileRoom {
                 / (BYTES_OF_A_FILE + BYTES_OF_TAKING_A_FILE);
     }
 
-    /** Has the caches make room for the files that this server holds or is taking in. */
+    /** Has the caches make room for the files that this server holds, is taking in, or has yet to settle. */
     public void fitCaches() {
-        long held = heldBytes() + filesOnTheirWay.get() * (BYTES_OF_A_FILE + BYTES_OF_TAKING_A_FILE);
+        long unsettled = openTables.get().stream()
+                .flatMap(table -> table.tail().commits().values().stream())
+                .mapToLong(commit -> commit.parts().size())
+                .sum();
+        long held = heldBytes()
+                + unsettled * BYTES_OF_A_FILE
+                + filesOnTheirWay.get() * (BYTES_OF_A_FILE + BYTES_OF_TAKING_A_FILE);
         heap.keepFromCaches(held - keptFromCaches.getAndSet(held));
     }
 

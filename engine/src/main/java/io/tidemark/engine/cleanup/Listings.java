@@ -83,7 +83,7 @@ final class Listings {
     }
 
     private void ofLong(TableState state, String folder, Effort effort, Consumer<List<String>> stretches) {
-        int length = Stretches.length(term.scheduler().heap());
+        int length = stretchLength();
         try (Job job = Job.pinned(term, Pin.Kind.CLEAN, effort.patience())) {
             ListUnnamed whole = ListUnnamed.of(
                     folder, job.pin(), NamedObjects.of(state, FileQuery.without(FileTrait.OUTSIDE_STORE)));
@@ -101,6 +101,12 @@ final class Listings {
         }
     }
 
+    private int stretchLength() {
+        return Math.min(
+                PAGES_PER_STRETCH * term.settings().filesPerPage(),
+                Stretches.length(term.scheduler().heap()));
+    }
+
     private boolean isHuge(TableState state) {
         return state.files().pages().values().stream()
                         .filter(page -> !page.files().allHave(FileTrait.OUTSIDE_STORE))
@@ -116,7 +122,7 @@ final class Listings {
         expired.removeAll(expected);
         stretches.accept(List.copyOf(expected));
         int perRound = PAGES_PER_STRETCH * term.settings().filesPerPage();
-        int stretch = Math.min(perRound, Stretches.length(term.scheduler().heap()));
+        int stretch = stretchLength();
         double share = (double) PASSES_PER_PERIOD_OF_ERASURE
                 * term.settings().cleanMillis()
                 / (state.header().retention().eraseSeconds() * 1000 + 1);

@@ -55,6 +55,9 @@ final class FileParts {
     /** Any reader can afford to read a smaller key set from its file again, if the store has dropped it. */
     private static final int MOST_UNCHECKED_BYTES = 1 << 20;
 
+    /** A key set that is not checked names its file until it is settled, which doubles what it takes of the heap. */
+    private static final int MOST_UNCHECKED_FILES = 256;
+
     private final Leadership leader;
     private final Storage node;
     private final ParquetFiles parquet;
@@ -90,10 +93,11 @@ final class FileParts {
 
     List<OfferedPart> withKeys(List<ParquetSource> sources) {
         Commit.requireFewEnoughToUpsert(sources);
-        return node.scheduler().map(sources, PARALLEL_KEY_READS, this::offer);
+        boolean few = sources.size() <= MOST_UNCHECKED_FILES;
+        return node.scheduler().map(sources, PARALLEL_KEY_READS, source -> offer(source, few));
     }
 
-    private OfferedPart offer(ParquetSource source) {
+    private OfferedPart offer(ParquetSource source, boolean oneOfFew) {
         node.scheduler().betweenSteps();
         List<Column> columns = table.schema().columns();
         ParquetReader file;
@@ -108,7 +112,7 @@ final class FileParts {
         } catch (DamagedObjectException unreadable) {
             throw invalid(unreadable);
         }
-        return OfferedPart.lacking(new Part(source, storeKeys(source, file), Map.of()), lacking);
+        return OfferedPart.lacking(new Part(source, storeKeys(source, file, oneOfFew), Map.of()), lacking);
     }
 
     private ParquetSource inspect(String file) {
@@ -120,15 +124,15 @@ final class FileParts {
         }
     }
 
-    private KeysRef storeKeys(ParquetSource source, ParquetReader file) {
+    private KeysRef storeKeys(ParquetSource source, ParquetReader file, boolean oneOfFew) {
         return HeapGate.during(
                 node.scheduler(),
                 BYTES_PER_KEY * source.rows(),
                 "the record keys of " + source.location(),
-                () -> readAndStoreKeys(source, file));
+                () -> readAndStoreKeys(source, file, oneOfFew));
     }
 
-    private KeysRef readAndStoreKeys(ParquetSource source, ParquetReader file) {
+    private KeysRef readAndStoreKeys(ParquetSource source, ParquetReader file, boolean oneOfFew) {
         leader.hashes().coming().add(table.id(), new ComingPart(new Part(source, null, Map.of()), "", new byte[0]));
         KeySetBuilder keys = new KeySetBuilder();
         try {
@@ -145,7 +149,8 @@ final class FileParts {
             return copy;
         });
         KeysRef.Source standIn = null;
-        if (bytes.length <= MOST_UNCHECKED_BYTES
+        if (oneOfFew
+                && bytes.length <= MOST_UNCHECKED_BYTES
                 && leader.term().state().header().level() >= KeysRef.LEVEL_OF_SOURCES) {
             standIn = new KeysRef.Source(source, table.schema().keyColumns());
         } else {

@@ -196,6 +196,27 @@ class ManyFilesTest {
                 });
     }
 
+    @Test
+    void aRoundOfCleanupTakesEveryStretchOfALongFolder() {
+        Story.tell(
+                1,
+                PLAIN,
+                Retention.DEFAULT,
+                SETTINGS.with(Map.of("page_files", "1", "task_rows", "1024", "clean_millis", "3600000")),
+                story -> {
+                    story.write(row("a", 1L));
+                    List<String> strays = IntStream.range(0, 300)
+                            .mapToObj(
+                                    i -> HashPrefix.tagged(story.state().paths().workPrefix(1) + i + ".run"))
+                            .toList();
+                    strays.forEach(stray -> story.client.store().put(stray, new byte[1]));
+
+                    story.client.execute(new Clean(null, false));
+
+                    assertThat(strays).noneMatch(story.cluster::stores);
+                });
+    }
+
     private static List<ObjectInfo> pages(Story story) {
         return story.client.store().list(TableLog.folderOf(story.state().id()) + "pages/", Integer.MAX_VALUE);
     }

@@ -17,6 +17,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
 /**
@@ -58,7 +60,9 @@ record CheckpointForm(int sliceEntries) {
         }
 
         int longest() {
-            return Math.max(Math.max(files.size(), tail.size()), Math.max(history.size(), snapshots.size()));
+            int inTail =
+                    tail.values().stream().mapToInt(CheckpointForm::entriesOf).sum();
+            return Math.max(Math.max(files.size(), inTail), Math.max(history.size(), snapshots.size()));
         }
 
         Head putInto(Head head) {
@@ -105,8 +109,12 @@ record CheckpointForm(int sliceEntries) {
         Iterator<TailCommit> tail = lists.tail().values().iterator();
         Iterator<Event> history = lists.history().values().iterator();
         Iterator<Snapshot> snapshots = lists.snapshots().values().iterator();
-        for (int done = 0; done < lists.longest(); done += sliceEntries) {
-            Slice slice = new Slice(take(files), take(tail), take(history), take(snapshots));
+        while (Stream.of(files, tail, history, snapshots).anyMatch(Iterator::hasNext)) {
+            Slice slice = new Slice(
+                    take(files, _ -> 1),
+                    take(tail, CheckpointForm::entriesOf),
+                    take(history, _ -> 1),
+                    take(snapshots, _ -> 1));
             slices.add(parts.readBack(parts.write(slice, "slice" + slices.size(), written), SLICE));
         }
         List<String> rest = parts.readBack(parts.write(Lists.EMPTY.putInto(head), "head", written), WHOLE);
@@ -152,9 +160,14 @@ record CheckpointForm(int sliceEntries) {
                 .putInto(scheduler.await(rest));
     }
 
-    private <T> List<T> take(Iterator<T> entries) {
+    /** An import is one commit, with a part for each of its files. */
+    private static int entriesOf(TailCommit commit) {
+        return Math.max(1, commit.parts().size());
+    }
+
+    private <T> List<T> take(Iterator<T> entries, ToIntFunction<T> weight) {
         List<T> taken = new ArrayList<>();
-        while (entries.hasNext() && taken.size() < sliceEntries) {
+        for (int filled = 0; entries.hasNext() && filled < sliceEntries; filled += weight.applyAsInt(taken.getLast())) {
             taken.add(entries.next());
         }
         return taken;

@@ -8,9 +8,11 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.SystemScheduler;
+import io.tidemark.format.part.Part;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.Fixtures;
+import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.change.TableCreated;
@@ -19,6 +21,7 @@ import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,25 @@ class CheckpointFormTest {
         assertThat(bytes[4]).isEqualTo(version);
         assertThat(parts().isEmpty()).isEqualTo(version == 3);
         assertThat(Smile.write(decode(bytes))).isEqualTo(Smile.write(head(10)));
+    }
+
+    @Test
+    void aCommitCountsForEachOfItsParts() {
+        TableState state = StateMachine.apply(TableState.UNBORN, new TableCreated(Fixtures.HEADER), 0);
+        for (int i = 0; i < 3; i++) {
+            Committed one = Fixtures.commit("commit-" + i);
+            List<Part> deletes = Collections.nCopies(
+                    100, new Part(null, one.parts().getFirst().keys(), Map.of()));
+            state = StateMachine.apply(state, new Committed(one.claim(), deletes, false), i);
+        }
+        Head head = new Head(7, "token", state);
+
+        byte[] bytes = encode(head, 100, AMPLE);
+
+        assertThat(parts())
+                .filteredOn(part -> part.location().contains("slice"))
+                .hasSize(3);
+        assertThat(Smile.write(decode(bytes))).isEqualTo(Smile.write(head));
     }
 
     @Test
