@@ -171,9 +171,13 @@ public final class LossCheck {
 
     /** For a reader, as {@link #lookAtAll}. Starts to ask, unless it has seen the end lately. */
     public Runnable askIfAfterAGap() {
-        return isAfterAGap()
-                ? lookAtAll(new Insistence(scheduler, new CompletableFuture<>()), this::ask)::getAsLong
-                : () -> {};
+        if (!isAfterAGap()) {
+            return () -> {};
+        }
+        LongSupplier look = lookAtAll(new Insistence(scheduler, new CompletableFuture<>()), this::ask);
+        return () -> {
+            var _ = look.getAsLong();
+        };
     }
 
     /**
