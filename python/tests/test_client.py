@@ -13,7 +13,7 @@ from pathlib import Path
 
 import urllib3
 from proxy import Proxy
-from tidemark import Client, TidemarkError, between, equals, is_null, one_of, prefix
+from tidemark import Client, TidemarkError, above, between, descending, equals, is_null, one_of, prefix, through, where
 
 COMMAND = Path(__file__).parents[2] / "bin/tidemark"
 TOKEN = uuid.uuid4().hex
@@ -127,6 +127,20 @@ class ClientTest(unittest.TestCase):
         self.assertEqual([pair.count(prefix("1")), pair.count(prefix("1"), at=before)], [12, 11])
         self.assertEqual(ids(by_id.batches(between(3, 6), descending=True)), [5, 4, 3])
         self.assertEqual(by_id.lookup(one_of([])).arrow.shape, (0, 2))
+
+    def test_a_query_filters_orders_and_keeps_the_first_of_each_group(self):
+        self.numbers(20)
+        self.write([{"id": 20, "text": "1"}, {"id": 21}])
+        wanted = (where("id", through(1, 2)) | where("id", above(18))) & ~where("text", equals("2"))
+        query = self.table.query(wanted, order_by=descending("id"), limit_by="text")
+        self.assertEqual([row["id"] for row in query.read().rows], [20, 19])
+        self.assertEqual([ids([page.arrow]) for page in query.pages(limit=1)], [[20], [19]])
+        self.assertEqual([ids(query.batches()), query.count()], [[20, 19], 2])
+        self.assertIn("Searches the index 'id'", " ".join(query.explain()))
+        with self.raises("refused"):
+            self.table.query(~wanted).count()
+        self.assertEqual(self.table.query(~wanted, scan=True).count(), 18)
+        self.assertRaises(TypeError, bool, wanted)
 
     def test_bad_requests_say_what_is_wrong(self):
         index = self.numbers(1)

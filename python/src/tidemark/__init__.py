@@ -2,26 +2,35 @@
 
 from ._client import Client, Table
 from ._errors import TidemarkError
+from ._filter import Filter, where
 from ._index import Index, Page
-from ._match import Match, between, equals, is_null, one_of, prefix
-from ._types import Column, IndexDefinition, IndexStatus, ReadOptions, TableInfo, Version
+from ._match import Match, above, between, equals, is_null, one_of, prefix, through
+from ._query import Query, descending
+from ._types import Column, IndexDefinition, IndexStatus, QueryOptions, ReadOptions, TableInfo, Version
 
 __all__ = [
     "Client",
     "Column",
+    "Filter",
     "Index",
     "IndexDefinition",
     "IndexStatus",
     "Match",
     "Page",
+    "Query",
+    "QueryOptions",
     "ReadOptions",
     "Table",
     "TableInfo",
     "TidemarkError",
     "Version",
+    "above",
     "between",
+    "descending",
     "equals",
     "is_null",
     "one_of",
     "prefix",
+    "through",
+    "where",
 ]

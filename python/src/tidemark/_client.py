@@ -3,7 +3,9 @@ from typing import Literal, Self
 from urllib.parse import quote
 
 from ._changes import create_indexes
+from ._filter import Filter
 from ._index import Index
+from ._query import Order, Query, query_fields
 from ._servers import Servers
 from ._types import IndexDefinition, TableInfo
 
@@ -22,6 +24,21 @@ class Table:
 
     def index(self, name: str) -> Index:
         return Index(self._servers, self._path, name)
+
+    def query(
+        self,
+        where: Filter | None = None,
+        *,
+        order_by: Order = (),
+        limit_by: str | Sequence[str] = (),
+        per_group: int | None = None,
+        scan: bool = False,
+    ) -> Query:
+        """Sends nothing yet. `limit_by` keeps the first row, or `per_group` rows, for each value of its columns.
+
+        A query that no index narrows is `refused`, unless `scan` allows it.
+        """
+        return Query(self._servers, self._path, query_fields(where, order_by, limit_by, per_group, scan))
 
     def create_index(
         self,

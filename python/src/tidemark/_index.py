@@ -1,5 +1,5 @@
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, Unpack
@@ -29,6 +29,22 @@ class Page:
         return list(self.arrow.to_pylist())
 
 
+def page_of(answer: Answer) -> Page:
+    with answer:
+        rows = answer.batches().read_all()
+        return Page(rows, answer.instant, answer.snapshot_id, answer.next_page)
+
+
+def pages_of(ask: Callable[[Mapping[str, object]], Answer], options: Mapping[str, object]) -> Iterator[Page]:
+    of_page = {"limit": 10_000, **options}
+    while True:
+        page = page_of(ask(of_page))
+        yield page
+        if page.next is None:
+            return
+        of_page["after"] = page.next
+
+
 class Index:
     """A handle on an index, by name."""
 
@@ -39,19 +55,11 @@ class Index:
         self._path = f"{table_path}/indexes/{quote(name, safe='')}"
 
     def lookup(self, match: Match, **options: Unpack[ReadOptions]) -> Page:
-        with self._ask(match, options) as answer:
-            rows = answer.batches().read_all()
-            return Page(rows, answer.instant, answer.snapshot_id, answer.next_page)
+        return page_of(self._ask(match, options))
 
     def pages(self, match: Match, **options: Unpack[ReadOptions]) -> Iterator[Page]:
         """Every match of one instant, in pages of `limit` rows, or of 10,000."""
-        options.setdefault("limit", 10_000)
-        while True:
-            page = self.lookup(match, **options)
-            yield page
-            if page.next is None:
-                return
-            options["after"] = page.next
+        return pages_of(lambda of_page: self._ask(match, of_page), options)
 
     def batches(self, match: Match, **options: Unpack[ReadOptions]) -> pa.RecordBatchReader:
         """Streams an answer of any size. If no server can finish it, the reader raises, and never just ends."""
@@ -87,5 +95,5 @@ class Index:
     def drop(self) -> None:
         end_index(self._servers, self._table_path, self.name, "DELETE", self._path)
 
-    def _ask(self, match: Match, options: ReadOptions) -> Answer:
+    def _ask(self, match: Match, options: Mapping[str, object]) -> Answer:
         return Answer(self._servers, f"{self._path}/lookup", {**match.fields, **options})

@@ -45,5 +45,21 @@ def between(start: object = None, end: object = None) -> Match:
     return Match({"from": start, "to": end})
 
 
+def above(value: object) -> Match:
+    """Greater than the value."""
+    return Match({"above": _present(value)})
+
+
+def through(start: object, end: object) -> Match:
+    """Both ends are inclusive. None leaves the start open."""
+    return Match({"from": None if start is None else _present(start), "through": _present(end)})
+
+
+def _present(end: object) -> object:
+    if to_json(end) is None:
+        raise ValueError(f"A range cannot end at the missing value {end!r}.")
+    return end
+
+
 def is_null() -> Match:
     return Match({"is_null": True})

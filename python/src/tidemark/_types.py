@@ -14,12 +14,15 @@ class Version(TypedDict, total=False):
     max_lag_ms: int
 
 
-class ReadOptions(Version, total=False):
+class QueryOptions(Version, total=False):
     columns: Sequence[str]
-    order: Literal["index", "address"]
-    descending: bool
     limit: int
     after: str | None
+
+
+class ReadOptions(QueryOptions, total=False):
+    order: Literal["index", "address"]
+    descending: bool
 
 
 class _IndexOptions(TypedDict, total=False):

@@ -10,6 +10,7 @@ import io.tidemark.cli.common.Terminal;
 import io.tidemark.cli.iceberg.ExportCommand;
 import io.tidemark.cli.index.IndexCommand;
 import io.tidemark.cli.read.LookupCommand;
+import io.tidemark.cli.read.QueryCommand;
 import io.tidemark.cli.read.ScanCommand;
 import io.tidemark.cli.table.CleanCommand;
 import io.tidemark.cli.table.CompactCommand;
@@ -55,6 +56,7 @@ public final class Main implements Terminal.Owner {
             ScanCommand.class,
             IndexCommand.class,
             LookupCommand.class,
+            QueryCommand.class,
             TimelineCommand.class,
             MapCommand.class,
             CompactCommand.class,

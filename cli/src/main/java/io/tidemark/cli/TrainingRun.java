@@ -28,6 +28,7 @@ public final class TrainingRun {
             "delete t --key 2",
             "lookup t name a --explain",
             "lookup t name a --count --json",
+            "query t name>'a'and(id=1) --order-by time --explain",
             "scan t -o lake/rows.parquet",
             "import copy lake",
             "write copy lake/rows.parquet",

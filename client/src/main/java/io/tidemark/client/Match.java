@@ -8,10 +8,11 @@ import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a lookup asks for. A value is of its column's Java class, or is its text; on several columns it is a
+ * What a lookup or a {@link Filter} asks for. A value is of its column's Java class, or is its text; on several columns it is a
  * {@link List}. No comparison matches null. A hash index answers only {@link #equalTo} and {@link #in}.
  */
 public final class Match {
@@ -37,6 +38,18 @@ public final class Match {
     /** {@code from} is inclusive and {@code to} exclusive; null leaves that end open. */
     public static Match range(@Nullable Object from, @Nullable Object to) {
         return new Match(Json.object().<ObjectNode>set("from", jsonOf(from)).set("to", jsonOf(to)));
+    }
+
+    /** Greater than the value. */
+    public static Match above(Object value) {
+        return new Match(Json.object().set("above", jsonOf(Objects.requireNonNull(value))));
+    }
+
+    /** Both ends are inclusive; a null start leaves that end open. */
+    public static Match through(@Nullable Object from, Object through) {
+        return new Match(Json.object()
+                .<ObjectNode>set("from", jsonOf(from))
+                .set("through", jsonOf(Objects.requireNonNull(through))));
     }
 
     public static Match isNull() {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The options of a scan or lookup. Each method returns a changed copy. */
+/** The options of a scan, lookup or query. Each method returns a changed copy. */
 public final class Read {
     private static final Read LATEST = new Read(Json.object());
 
@@ -67,7 +67,7 @@ public final class Read {
         return new Read(json().put("after", page));
     }
 
-    /** Lookups only: each row's file and position in place of its columns. */
+    /** Lookups and queries: each row's file and position in place of its columns. */
     public Read addresses() {
         return new Read(json().put("addresses", true));
     }
@@ -82,7 +82,7 @@ public final class Read {
         return new Read(json().put("descending", true));
     }
 
-    /** Lookups only: see {@link Rows#explanation}. */
+    /** Lookups and queries: see {@link Rows#explanation}. */
     public Read explain() {
         return new Read(json().put("explain", true));
     }

@@ -169,6 +169,28 @@ public final class Table {
         return read(read, options -> scanCall(options).accepting(mediaType), Download::new);
     }
 
+    public Rows query(Query query) {
+        return query(query, Read.latest());
+    }
+
+    /** Throws {@code refused} if no ready index narrows it, unless it {@linkplain Query#allowingScan may scan}. */
+    public Rows query(Query query, Read read) {
+        return read(read, options -> queryCall(query.json(), options), Rows::new);
+    }
+
+    /** A query as the bytes of a file. */
+    public Download download(Query query, Read read, String mediaType) {
+        return read(read, options -> queryCall(query.json(), options).accepting(mediaType), Download::new);
+    }
+
+    public Count count(Query query, Read read) {
+        return Json.as(Count.class, servers.json(queryCall(query.json().put("count", true), read)));
+    }
+
+    private Call queryCall(ObjectNode query, Read read) {
+        return Call.post(path + "/query", query.setAll(read.json())).asLengthy();
+    }
+
     /** Starts a build and returns at once. Throws {@code exists} if the name is in use. */
     public Index createIndex(IndexDefinition definition) {
         return create(List.of(definition), definition.json()).get(0);

@@ -85,6 +85,11 @@ class LargestInputsTest {
             POST I/lookup {'from': '«a»', 'descending': true}
             POST I/lookup {'prefix': 'a', 'columns': [«'id',»'id']}
             POST I/lookup {'prefix': 'a', 'after': '«AAAA»'}
+            POST T/query {'where': {'column': 'id', 'in': [«'#',»'a']}, 'scan': true}
+            POST T/query {'where': {'or': [«{'column': 'id', 'prefix': '#'},»{'and': []}]}, 'scan': true}
+            POST T/query {'where': «{'not': »{}}
+            POST T/query {'where': {'column': 'upper(id)', 'from': '«ΐ»'}, 'scan': true}
+            POST T/query {'order_by': [«{'column': 'id'},»{'column': 'id'}], 'scan': true}
             POST T/indexes {'name': 'more', 'columns': [«'id',»'id']}
             POST T/indexes {'name': 'more', 'columns': ['«upper(»id)']}
             POST T/columns {'name': 'more', 'type': 'struct<«f#:int,»f:int>'}

@@ -1,22 +1,16 @@
 package io.tidemark.cli.read;
 
-import io.tidemark.cli.common.FileFormat;
-import io.tidemark.cli.common.Terminal;
-import io.tidemark.client.Count;
 import io.tidemark.client.Index;
 import io.tidemark.client.Match;
 import io.tidemark.client.Read;
 import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.client.http.Json;
-import io.tidemark.core.ErrorCode;
 import io.tidemark.format.text.CsvOptions;
 import io.tidemark.format.text.CsvOptions.Apostrophes;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -85,33 +79,12 @@ public final class LookupCommand extends ReadingCommand {
         }
     }
 
-    private void print(Count counted) throws IOException {
-        try (Destination destination = destination()) {
-            Terminal.println(
-                    destination.stream(),
-                    json() ? Json.MAPPER.writeValueAsString(counted) : Long.toString(counted.count()));
-            destination.finish();
-        }
-        if (!json()) {
-            RowPrinter.explain(
-                    Objects.requireNonNullElse(counted.explain(), List.of()),
-                    counted.stats(),
-                    terminal().err());
-        }
-    }
-
     private Read lookupRead() {
-        if (explain
-                && chosenFormat() instanceof FileFormat chosen
-                && chosen != FileFormat.JSON
-                && chosen != FileFormat.JSONL) {
-            throw ErrorCode.INVALID.error(
-                    "Arrow, CSV and Parquet have no place for --explain. Use a table, json or jsonl.");
-        }
+
         Read read = addresses ? read().addresses() : read();
 
         read = inOrder ? read.inIndexOrder() : read;
         read = descending ? read.descending() : read;
-        return explain ? read.explain() : read;
+        return explain ? explained(read) : read;
     }
 }

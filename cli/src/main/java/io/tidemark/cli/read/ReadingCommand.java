@@ -4,9 +4,12 @@ import io.tidemark.cli.common.Durations;
 import io.tidemark.cli.common.FileFormat;
 import io.tidemark.cli.common.ListedName;
 import io.tidemark.cli.common.TableBoundCommand;
+import io.tidemark.cli.common.Terminal;
+import io.tidemark.client.Count;
 import io.tidemark.client.Download;
 import io.tidemark.client.Read;
 import io.tidemark.client.Rows;
+import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +18,7 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +112,30 @@ abstract class ReadingCommand extends TableBoundCommand {
         }
     }
 
-    final Destination destination() {
+    final void print(Count counted) throws IOException {
+        try (Destination destination = destination()) {
+            Terminal.println(
+                    destination.stream(),
+                    json() ? Json.MAPPER.writeValueAsString(counted) : Long.toString(counted.count()));
+            destination.finish();
+        }
+        if (!json()) {
+            RowPrinter.explain(
+                    Objects.requireNonNullElse(counted.explain(), List.of()),
+                    counted.stats(),
+                    terminal().err());
+        }
+    }
+
+    final Read explained(Read read) {
+        if (chosenFormat() instanceof FileFormat chosen && chosen != FileFormat.JSON && chosen != FileFormat.JSONL) {
+            throw ErrorCode.INVALID.error(
+                    "Arrow, CSV and Parquet have no place for --explain. Use a table, json or jsonl.");
+        }
+        return read.explain();
+    }
+
+    private Destination destination() {
         return Destination.open(terminal(), output);
     }
 

@@ -5,6 +5,7 @@ import io.tidemark.format.run.RunReader;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the lowest addresses that are offered above a start, each once, in bounded memory. An answer of any size is a
@@ -15,6 +16,9 @@ final class AddressWindow implements RunReader.HitConsumer {
     private final int capacity;
     private final LongPredicate fileInTable;
     private final LongPredicate supersedesEarlier;
+    /** If set, it takes no other addresses. */
+    private long @Nullable [] among;
+
     private volatile long floor = Address.BEFORE_ALL;
     private boolean displaced;
     private long lastFileId = -1;
@@ -43,9 +47,36 @@ final class AddressWindow implements RunReader.HitConsumer {
     @Override
     public void accept(long fileId, int position) {
         long address = Address.of(fileId, position);
-        if (address > after && address <= ceiling) {
+        if (address > after && address <= ceiling && (among == null || Arrays.binarySearch(among, address) >= 0)) {
             add(address);
         }
+    }
+
+    /** One that takes what this one would, and keeps at most so many. */
+    AddressWindow emptyCopy(int most) {
+        return emptyCopy(Math.min(capacity, most), fileInTable, among);
+    }
+
+    /** One with room for all these addresses, which ascend, and for no others. */
+    AddressWindow emptyAmong(long[] only) {
+        return emptyCopy(only.length, fileId -> hasOneOf(only, fileId), only);
+    }
+
+    private AddressWindow emptyCopy(int most, LongPredicate files, long @Nullable [] only) {
+        AddressWindow copy = new AddressWindow(after, most, files, _ -> false);
+        copy.among = only;
+        copy.ceiling = ceiling;
+        return copy;
+    }
+
+    private static boolean hasOneOf(long[] addresses, long fileId) {
+        int found = Arrays.binarySearch(addresses, Address.of(fileId, 0));
+        return found >= 0 || (~found < addresses.length && Address.fileId(addresses[~found]) == fileId);
+    }
+
+    /** For a search that has offered nothing above this address. */
+    synchronized void endAt(long last) {
+        ceiling = Math.min(ceiling, last);
     }
 
     /** The candidate that lower ones gave way to. They are only known to be dead if its real key is the wanted one. */
@@ -123,7 +154,7 @@ final class AddressWindow implements RunReader.HitConsumer {
         int kept = 0;
         long previous = Address.BEFORE_ALL;
         boolean inTable = false;
-        for (int i = 0; i < count; i++) {
+        for (int i = 0; i < count && addresses[i] <= ceiling; i++) {
             long address = addresses[i];
             if (Address.fileId(address) != Address.fileId(previous)) {
                 inTable = fileInTable.test(Address.fileId(address));

@@ -10,10 +10,11 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a scan or lookup at one instant, read as they are asked for. If {@link #hasNext} throws, the answer is
+ * The rows of a scan, lookup or query at one instant, read as they are asked for. If {@link #hasNext} throws, the answer is
  * incomplete and must not be passed on as whole.
  */
 public final class Answer implements Iterator<Object[]>, AutoCloseable {
@@ -24,13 +25,25 @@ public final class Answer implements Iterator<Object[]>, AutoCloseable {
     private final List<Column> columns;
     private final ReadOptions options;
     private final ReadTrace trace;
-    private final ResumingRows source;
+    private final RowStream source;
+    private final Consumer<Runnable> whenStuck;
     private Iterator<Row> rows;
     private long returned;
     private @Nullable Row last;
     private boolean morePages;
 
     Answer(PageToken start, List<Column> columns, ReadOptions options, ReadTrace trace, ResumingRows rows) {
+        this(start, columns, options, trace, rows, rows::whenStuckOnALargeRow);
+    }
+
+    Answer(
+            PageToken start,
+            List<Column> columns,
+            ReadOptions options,
+            ReadTrace trace,
+            RowStream rows,
+            Consumer<Runnable> whenStuck) {
+        this.whenStuck = whenStuck;
         this.start = start;
         this.columns = options.addresses() ? ADDRESS_COLUMNS : columns;
         this.options = options;
@@ -102,7 +115,7 @@ public final class Answer implements Iterator<Object[]>, AutoCloseable {
 
     /** @param action is run, on another thread, if other reads need the memory of a large row that is not being passed on */
     public void whenStuckOnALargeRow(Runnable action) {
-        source.whenStuckOnALargeRow(action);
+        whenStuck.accept(action);
     }
 
     /** Reads that are under way end by themselves, and no more begin. */

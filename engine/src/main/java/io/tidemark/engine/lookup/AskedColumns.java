@@ -32,7 +32,7 @@ record AskedColumns(
 
     static AskedColumns of(TableState state, IndexSpec index, ReadOptions options, ReadCache cache) {
         Schema schema = state.schema();
-        List<Column> deleteKey = index.holds(state.deleteKey()) ? state.deleteKey() : List.of();
+        List<Column> deleteKey = deleteKeyIn(index, state);
         Key key = new Key(state.paths(), index.id(), options.columns(), options.addresses());
         if (cache.ifPresent(key) instanceof AskedColumns known
                 && known.key.equals(deleteKey)
@@ -40,17 +40,25 @@ record AskedColumns(
                 && known.index.equals(index)) {
             return known;
         }
-        List<Column> columns = columns(state, options);
+        AskedColumns asked = of(state, index, columns(state, options));
+        cache.put(key, asked, (long) BYTES_PER_COLUMN * (asked.columns.size() + deleteKey.size()));
+        return asked;
+    }
+
+    static AskedColumns of(TableState state, IndexSpec index, List<Column> columns) {
+        List<Column> deleteKey = deleteKeyIn(index, state);
         List<Column> decoded =
                 Stream.concat(columns.stream(), deleteKey.stream()).toList();
-        AskedColumns asked = new AskedColumns(
-                schema,
+        return new AskedColumns(
+                state.schema(),
                 index,
                 columns,
                 deleteKey,
-                isCovered(index, schema, columns) ? new EntryDecoder(index, decoded) : null);
-        cache.put(key, asked, (long) BYTES_PER_COLUMN * decoded.size());
-        return asked;
+                isCovered(index, state.schema(), columns) ? new EntryDecoder(index, decoded) : null);
+    }
+
+    private static List<Column> deleteKeyIn(IndexSpec index, TableState state) {
+        return index.holds(state.deleteKey()) ? state.deleteKey() : List.of();
     }
 
     static List<Column> columns(TableState state, ReadOptions options) {

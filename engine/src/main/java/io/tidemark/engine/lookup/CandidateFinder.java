@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the addresses of rows that may match a lookup: from the tail, from the index's runs, and in its debt. */
-final class CandidateFinder {
+final class CandidateFinder implements AddressFinder {
     /** A run with this share of the entries is likely enough to have the key to be worth a read at once. */
     private static final int RUNS_SEARCHED_FIRST_FOR_SIZE = 4;
 
@@ -57,18 +57,20 @@ final class CandidateFinder {
     }
 
     /** Counts the keys that the tail answered too: a row of one of them matches the lookup, but supersedes no other key. */
-    boolean seeksOneRecordKey() {
+    @Override
+    public boolean seeksOneRecordKey() {
         return oneKey
                 && fromTail.isEmpty()
                 && index.spec().encodesKeyOf(view.state().schema());
     }
 
-    /** Whether the file is in the table, and its rows are asked for. */
-    boolean searches(long fileId) {
+    @Override
+    public boolean searches(long fileId) {
         return files.test(fileId) && view.file(fileId) != null;
     }
 
-    void fill(AddressWindow window) {
+    @Override
+    public void fill(AddressWindow window) {
         fromTail.keySet().forEach(address -> window.accept(Address.fileId(address), Address.position(address)));
         if (!remaining.ranges().isEmpty()) {
             search(runs(), debt(), window);
@@ -82,7 +84,8 @@ final class CandidateFinder {
      *
      * @param hasLiveRow is asked between the steps, if both have something to search
      */
-    void fillUntil(AddressWindow window, BooleanSupplier hasLiveRow) {
+    @Override
+    public void fillUntil(AddressWindow window, BooleanSupplier hasLiveRow) {
         if (remaining.ranges().isEmpty()) {
             return;
         }

@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a lookup asks for. A value is an array with an element for each column of the index. */
+/** What is asked of some terms, by a lookup, a deletion or a filter. A value is an array with an element for each term. */
 @SuppressWarnings("ArrayRecordComponent")
 public sealed interface Condition {
     static Condition equalTo(@Nullable Object... value) {
@@ -18,9 +18,17 @@ public sealed interface Condition {
     /** Leading columns equal these, except that a last value of text or binary need only start so. */
     record Prefix(@Nullable Object[] leading) implements Condition {}
 
-    /** {@code from} is inclusive and {@code to} exclusive. Null is an open end. */
+    /** Null is an open end. */
     record Range(
-            @Nullable Object @Nullable [] from, @Nullable Object @Nullable [] to) implements Condition {}
+            @Nullable Object @Nullable [] from,
+            boolean withFrom,
+            @Nullable Object @Nullable [] to,
+            boolean withTo) implements Condition {
+        /** {@code from} is inclusive and {@code to} exclusive. */
+        public Range(@Nullable Object @Nullable [] from, @Nullable Object @Nullable [] to) {
+            this(from, true, to, false);
+        }
+    }
 
     record IsNull() implements Condition {}
 

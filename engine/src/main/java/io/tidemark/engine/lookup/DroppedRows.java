@@ -29,7 +29,8 @@ public final class DroppedRows {
         List<Column> columns = state.schema().columns();
         ReadTrace trace = new ReadTrace(false);
         ResumingRows.Query query = (_, after, room) -> survivors(
-                Scan.rows(tail.withoutTail(), columns, after.lastAddress(), Long.MAX_VALUE, room, trace), tail);
+                Scan.rows(tail.withoutTail(), _ -> true, columns, after.lastAddress(), Long.MAX_VALUE, room, trace),
+                tail);
         ResumingRows rows = new ResumingRows(node.scheduler(), new Recovery(reader.source()), query, state, start);
         return new Answer(start, columns, ReadOptions.LATEST, trace, rows);
     }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -43,14 +44,36 @@ public record KeyRanges(List<KeyRange> ranges) {
                 yield each;
             }
             case Condition.Prefix prefix -> List.of(encoder.prefix(terms.applyTo(prefix.leading())));
-            case Condition.Range range ->
-                encoder.rangeWithGaps(
-                        range.from() == null ? null : terms.applyTo(range.from()),
-                        range.to() == null ? null : terms.applyTo(range.to()));
+            case Condition.Range range -> between(range, terms, encoder);
             case Condition.IsNull _ -> List.of(encoder.isNull());
             case Condition.Encoded encoded -> encoded.ranges();
         };
         return new KeyRanges(disjoint(ranges));
+    }
+
+    private static List<KeyRange> between(Condition.Range range, IndexTerms terms, KeyEncoder encoder) {
+        var from = range.from() == null ? null : terms.applyTo(range.from());
+        var to = range.to() == null ? null : terms.applyTo(range.to());
+        KeyRange ends = new KeyRange(
+                from == null || range.withFrom() ? new byte[0] : Objects.requireNonNull(encoder.after(from)),
+                to != null && range.withTo() ? encoder.after(to) : null);
+        return new KeyRanges(encoder.rangeWithGaps(from, range.withTo() ? null : to))
+                .within(ends)
+                .ranges();
+    }
+
+    /** Their parts that lie in that range. */
+    public KeyRanges within(KeyRange bounds) {
+        List<KeyRange> parts = new ArrayList<>();
+        for (KeyRange range : ranges) {
+            KeyRange part = new KeyRange(
+                    Arrays.compareUnsigned(range.from(), bounds.from()) >= 0 ? range.from() : bounds.from(),
+                    bounds.to() instanceof byte[] end && endsAfter(range, end) ? end : range.to());
+            if (endsAfter(part, part.from())) {
+                parts.add(part);
+            }
+        }
+        return new KeyRanges(parts);
     }
 
     /** Whether each range is one key, its {@code from}. */
@@ -141,7 +164,7 @@ public record KeyRanges(List<KeyRange> ranges) {
     }
 
     /** Tells different conditions apart, by chance alone. */
-    int fingerprint() {
+    public int fingerprint() {
         int hash = 1;
         for (KeyRange range : ranges) {
             hash = 31 * (31 * hash + Arrays.hashCode(range.from())) + Arrays.hashCode(range.to());

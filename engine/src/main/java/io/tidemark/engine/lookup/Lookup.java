@@ -20,7 +20,7 @@ final class Lookup implements ReadAhead.Reads {
     private static final int FULL_BATCH = 1 << 13;
 
     private final TableView view;
-    private final CandidateFinder finder;
+    private final AddressFinder finder;
     private final RowFetcher fetcher;
     private final ReadTrace trace;
     private Batches batches;
@@ -32,8 +32,7 @@ final class Lookup implements ReadAhead.Reads {
     /** The rest of the answer, if the search for one record key had to fetch it. */
     private List<Row> rowsOfKey = List.of();
 
-    private Lookup(
-            TableView view, CandidateFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
+    private Lookup(TableView view, AddressFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
         this.view = view;
         this.finder = finder;
         this.fetcher = fetcher;
@@ -44,7 +43,7 @@ final class Lookup implements ReadAhead.Reads {
     }
 
     static Iterator<Row> rows(
-            TableView view, CandidateFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
+            TableView view, AddressFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
         return new ReadAhead(
                 view.readers().scheduler(),
                 fetcher.batchesAhead(),
@@ -53,7 +52,7 @@ final class Lookup implements ReadAhead.Reads {
 
     /** For a caller that has no use for the first row before the last, so each small batch would only cost a round trip. */
     static Iterator<Row> allRows(
-            TableView view, CandidateFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
+            TableView view, AddressFinder finder, RowFetcher fetcher, ReadTrace trace, long after, long limit) {
         Lookup lookup = new Lookup(view, finder, fetcher, trace, after, limit);
         lookup.batches = Batches.toFetch(view, limit, FULL_BATCH);
         lookup.windowSize = FIRST_WINDOW * WINDOW_GROWTH;
@@ -63,7 +62,7 @@ final class Lookup implements ReadAhead.Reads {
     /** For a lookup that needs few values or none, and has filled its first window. */
     static Iterator<Row> rows(
             TableView view,
-            CandidateFinder finder,
+            AddressFinder finder,
             RowFetcher fetcher,
             ReadTrace trace,
             AddressWindow first,

@@ -3,8 +3,12 @@ package io.tidemark.engine.lookup;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.StoredRun;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Collects one answer's statistics and, if asked, the reasons for its reads. Safe to share between threads. */
 final class ReadTrace {
@@ -12,6 +16,7 @@ final class ReadTrace {
 
     private final boolean explain;
     private final List<String> lines = new ArrayList<>();
+    private @Nullable Set<String> indexes;
     private long linesLeftOut;
     private long indexReads;
     private long dataReads;
@@ -20,6 +25,17 @@ final class ReadTrace {
 
     ReadTrace(boolean explain) {
         this.explain = explain;
+    }
+
+    /** Its statistics name the indexes. */
+    static ReadTrace ofQuery(boolean explain) {
+        ReadTrace trace = new ReadTrace(explain);
+        trace.indexes = new LinkedHashSet<>();
+        return trace;
+    }
+
+    synchronized void searched(String index) {
+        Objects.requireNonNull(indexes).add(index);
     }
 
     synchronized void readIndex(long reads, Supplier<String> why) {
@@ -63,7 +79,7 @@ final class ReadTrace {
     }
 
     synchronized ReadStats stats() {
-        return new ReadStats(indexReads, dataReads, filesScanned);
+        return new ReadStats(indexReads, dataReads, filesScanned, indexes == null ? null : List.copyOf(indexes));
     }
 
     synchronized List<String> lines() {

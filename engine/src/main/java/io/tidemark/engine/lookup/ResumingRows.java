@@ -2,7 +2,6 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Lookahead;
 import io.tidemark.core.NoRoomException;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * is short, it gives back all that it holds before it waits, and then goes on with as little as it can. Between two
  * rows it does the same for another read that is short, so a slow client keeps no memory from others.
  */
-final class ResumingRows extends Lookahead<Row> {
+final class ResumingRows extends RowStream {
     /** Each attempt needs a new cleanup to have hit it, so this many in a row mean something else is wrong. */
     static final int MAX_ATTEMPTS = 32;
 
@@ -110,7 +109,8 @@ final class ResumingRows extends Lookahead<Row> {
         }
     }
 
-    void close() {
+    @Override
+    public void close() {
         rows = null;
         room.close();
         releaseRow();

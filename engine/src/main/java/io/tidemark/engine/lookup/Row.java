@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param entryKey in an answer that is in the index's order
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Row(long address, Object[] values, byte @Nullable [] entryKey) {
-    Row(long address, Object[] values) {
+public record Row(long address, Object[] values, byte @Nullable [] entryKey) {
+    public Row(long address, Object[] values) {
         this(address, values, null);
     }
 }

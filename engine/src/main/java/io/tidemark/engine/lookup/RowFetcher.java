@@ -72,7 +72,7 @@ final class RowFetcher {
             TableView view,
             KeptFetches fetches,
             SpreadFetch spread,
-            IndexSpec index,
+            @Nullable IndexSpec index,
             KeyRanges ranges,
             List<Column> wanted,
             ReadRoom answer,

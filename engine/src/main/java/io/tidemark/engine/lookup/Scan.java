@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -32,13 +33,22 @@ final class Scan implements ReadAhead.Reads {
     private final boolean limited;
     private final Deque<Supplier<Iterator<Row>>> planned = new ArrayDeque<>();
 
-    private Scan(TableView view, List<Column> columns, long after, long limit, ReadRoom answer, ReadTrace trace) {
+    private Scan(
+            TableView view,
+            LongPredicate among,
+            List<Column> columns,
+            long after,
+            long limit,
+            ReadRoom answer,
+            ReadTrace trace) {
         this.view = view;
         this.columns = columns;
         this.after = after;
         this.answer = answer;
         this.trace = trace;
-        List<DataFile> files = view.filesFrom(Address.fileId(after)).toList();
+        List<DataFile> files = view.filesFrom(Address.fileId(after))
+                .filter(file -> among.test(file.id()))
+                .toList();
         long rows = files.stream().mapToLong(DataFile::rows).sum();
         this.groups = Liveness.groups(files).iterator();
         this.liveness = view.liveness().forRows(Math.min(rows, limit));
@@ -46,11 +56,17 @@ final class Scan implements ReadAhead.Reads {
     }
 
     static Iterator<Row> rows(
-            TableView view, List<Column> columns, long after, long limit, ReadRoom answer, ReadTrace trace) {
+            TableView view,
+            LongPredicate files,
+            List<Column> columns,
+            long after,
+            long limit,
+            ReadRoom answer,
+            ReadTrace trace) {
         return new ReadAhead(
                 view.readers().scheduler(),
                 answer.frugal() ? 0 : FILES_AHEAD,
-                new Scan(view, columns, after, limit, answer, trace));
+                new Scan(view, files, columns, after, limit, answer, trace));
     }
 
     @Override

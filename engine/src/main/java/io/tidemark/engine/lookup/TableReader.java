@@ -3,6 +3,7 @@ package io.tidemark.engine.lookup;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Fanout;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.liveness.Address;
@@ -26,6 +27,7 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +56,7 @@ public final class TableReader {
 
     private static final int MOST_ROWS_OF_A_SHORT_RANGE = 1000;
 
-    private record Question(
+    record Question(
             IndexSpec index,
             KeyRanges ranges,
             PageToken start,
@@ -267,7 +269,14 @@ public final class TableReader {
             TableState state, PageToken after, List<Column> columns, long limit, ReadRoom room, ReadTrace trace) {
         return limit <= ShortScan.MOST_ROWS
                 ? ShortScan.rows(views.at(state, after.instant()), columns, after.lastAddress(), limit, room, trace)
-                : Scan.rows(wholeFiles(state, after.instant()), columns, after.lastAddress(), limit, room, trace);
+                : Scan.rows(
+                        wholeFiles(state, after.instant()),
+                        _ -> true,
+                        columns,
+                        after.lastAddress(),
+                        limit,
+                        room,
+                        trace);
     }
 
     /** {@code condition} is given the index's columns. */
@@ -346,6 +355,17 @@ public final class TableReader {
     private Answer answer(
             TableState state, Question question, ReadOptions options, KeptFetches fetches, LongConsumer checkOfFiles) {
         ReadTrace trace = new ReadTrace(options.explain());
+        return new Answer(
+                question.start(),
+                question.columns(),
+                options,
+                trace,
+                resuming(state, question, options.limit(), fetches, trace).checking(checkOfFiles));
+    }
+
+    /** @param limit about how many rows will be taken */
+    private ResumingRows resuming(
+            TableState state, Question question, long limit, KeptFetches fetches, ReadTrace trace) {
         ResumingRows.Query query = new ResumingRows.Query() {
             private final Detour detour = new Detour(readers.store().health());
             private boolean mayStandIn = true;
@@ -372,7 +392,7 @@ public final class TableReader {
                         detour.around(view.state(), searched),
                         detour,
                         after,
-                        options.limit(),
+                        limit,
                         fetches,
                         room,
                         trace);
@@ -389,12 +409,48 @@ public final class TableReader {
                 return stoodIn;
             }
         };
-        return new Answer(
-                question.start(),
-                question.columns(),
+        return new ResumingRows(readers.scheduler(), recovery, query, state, question.start());
+    }
+
+    /** Begins an answer that its caller makes of several reads, all of one state and instant. */
+    public Answer read(ReadOptions options, Function<PinnedRead, Answer> answer) {
+        warmth.noteLookup();
+        return LatestRead.begin(
                 options,
-                trace,
-                new ResumingRows(readers.scheduler(), recovery, query, state, question.start()).checking(checkOfFiles));
+                asked -> LaggingRead.begin(source, asked, state -> answer.apply(new PinnedRead(this, state, asked))));
+    }
+
+    /** Counts the rows of such an answer. */
+    public Count count(ReadOptions options, Function<PinnedRead, Answer> answer) {
+        return LatestRead.repeated(options, asked -> Count.of(read(asked.withAddresses(), answer)));
+    }
+
+    ResumingRows rowsOf(TableState state, Question question, long limit, ReadTrace trace) {
+        checkUnits(state, question);
+        noteDemand(state, question);
+        return resuming(state, question, limit, new KeptFetches(maps::fetch), trace);
+    }
+
+    ResumingRows rowsOf(TableState state, PageToken start, ResumingRows.Query query) {
+        return new ResumingRows(readers.scheduler(), recovery, query, state, start);
+    }
+
+    Fanout fanout() {
+        return views.fanout();
+    }
+
+    /** A view in which those indexes have little debt. */
+    TableView view(TableState state, long instant, Collection<Long> indexIds) {
+        TableState paid = state;
+        for (long id : indexIds) {
+            paid = heavyDebt.awaitPayment(paid, id, instant);
+        }
+        return views.at(paid, instant);
+    }
+
+    RowFetcher fetcher(TableView view, List<Column> columns, ReadRoom room, ReadTrace trace) {
+        return new RowFetcher(
+                view, new KeptFetches(maps::fetch), spread(), null, new KeyRanges(List.of()), columns, room, trace);
     }
 
     /** Counts the rows that {@link #lookup} would return. */
@@ -414,13 +470,7 @@ public final class TableReader {
                 options.maxLag(),
                 false,
                 options.ofSource());
-        try (Answer answer = lookup(indexName, condition, addresses)) {
-            long count = 0;
-            for (; answer.hasNext(); answer.next()) {
-                count++;
-            }
-            return new Count(answer.instant(), count, answer.stats(), answer.explain());
-        }
+        return Count.of(lookup(indexName, condition, addresses));
     }
 
     /** By file id, the positions that are dead at an instant. The files must be in id order, and in the table then. */
@@ -640,7 +690,7 @@ public final class TableReader {
                 trace);
     }
 
-    private TableView wholeFiles(TableState state, long instant) {
+    TableView wholeFiles(TableState state, long instant) {
         return views.at(isLarge(state) ? views.settled(state, instant, false) : state, instant);
     }
 
@@ -663,7 +713,7 @@ public final class TableReader {
         return dead;
     }
 
-    private static Index ready(Index index) {
+    static Index ready(Index index) {
         if (!index.ready()) {
             throw ErrorCode.NOT_READY.error("Cannot use the index '" + index.name() + "': "
                     + (index.building() ? "it is still building" : "it has failed: " + index.reason()));
@@ -671,7 +721,7 @@ public final class TableReader {
         return index;
     }
 
-    private static PageToken start(TableState state, ReadOptions options, int query, boolean inIndexOrder) {
+    static PageToken start(TableState state, ReadOptions options, int query, boolean inIndexOrder) {
         Long at = options.at();
         PageToken start = options.after() instanceof String page
                 ? PageToken.parse(page)

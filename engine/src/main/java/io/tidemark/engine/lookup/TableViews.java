@@ -67,6 +67,10 @@ final class TableViews {
                 tailLoader, context.scheduler(), TailBudget.OF_PROCESS, Math.max(ofOne, ofOne + ofOne / 2));
     }
 
+    Fanout fanout() {
+        return fanout;
+    }
+
     /** The view has a newer state if settling has overtaken this one. */
     TableView at(TableState state, long instant) {
         try {

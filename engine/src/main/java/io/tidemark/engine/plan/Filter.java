@@ -1,16 +1,103 @@
 package io.tidemark.engine.plan;
 
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.KeyRanges;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.IndexTerms;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Column;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * What a plan can narrow its rows by. There is no negation, since engines differ on NaN and null. So a caller gives a filter
- * that holds wherever its own does, and tests the rows itself.
- */
-public sealed interface Filter permits Filter.AllOf, Filter.AnyOf, ColumnFilter {
+/** Which rows a query or a plan is about. Values compare as their keys do, and nulls are treated as in SQL. */
+public sealed interface Filter {
     Filter EVERY_ROW = new AllOf(List.of());
     Filter NO_ROW = new AnyOf(List.of());
 
     record AllOf(List<Filter> terms) implements Filter {}
 
     record AnyOf(List<Filter> alternatives) implements Filter {}
+
+    /** It narrows nothing. */
+    record Not(Filter negated) implements Filter {}
+
+    /** A condition on one term, whose field is known by its id. If the term has many values in a row, any of them may meet it. */
+    record Comparison(IndexTerms term, Condition condition) implements Filter {
+        public static Comparison oneOf(IndexTerms term, List<?> values) {
+            return new Comparison(
+                    term,
+                    new Condition.In(
+                            values.stream().map(value -> new Object[] {value}).toList()));
+        }
+
+        public static Comparison prefix(IndexTerms term, String start) {
+            return new Comparison(term, new Condition.Prefix(new Object[] {start}));
+        }
+
+        public static Comparison from(IndexTerms term, Object value, boolean inclusive) {
+            return new Comparison(term, new Condition.Range(new Object[] {value}, inclusive, null, false));
+        }
+
+        public static Comparison to(IndexTerms term, Object value, boolean inclusive) {
+            return new Comparison(term, new Condition.Range(null, true, new Object[] {value}, inclusive));
+        }
+
+        public static Comparison isNull(IndexTerms term) {
+            return new Comparison(term, new Condition.IsNull());
+        }
+
+        public Column field() {
+            return term.fields().getFirst();
+        }
+
+        /** As keys of its term alone. */
+        public KeyRanges ranges() {
+            return KeyRanges.of(condition, field().name(), new IndexSpec(0, Layout.SORTED, term, null));
+        }
+    }
+
+    /** Equalities of one term become one list, which an index can take behind other terms. */
+    static Filter anyOf(List<Filter> alternatives) {
+        Map<IndexTerms, List<@Nullable Object[]>> lists = new LinkedHashMap<>();
+        List<Filter> others = new ArrayList<>();
+        for (Filter alternative : alternatives) {
+            for (Filter one : alternative instanceof AnyOf any ? any.alternatives() : List.of(alternative)) {
+                if (one instanceof Comparison(IndexTerms term, Condition.In in)) {
+                    lists.computeIfAbsent(term, _ -> new ArrayList<>()).addAll(in.values());
+                } else {
+                    others.add(one);
+                }
+            }
+        }
+        lists.forEach((term, values) -> others.add(new Comparison(term, new Condition.In(values))));
+        return others.size() == 1 ? others.getFirst() : new AnyOf(others);
+    }
+
+    /** Its parts that must all hold. */
+    default List<Filter> conjuncts() {
+        return this instanceof AllOf all
+                ? all.terms().stream()
+                        .flatMap(term -> term.conjuncts().stream())
+                        .toList()
+                : List.of(this);
+    }
+
+    default Stream<Comparison> comparisons() {
+        return switch (this) {
+            case AllOf all -> all.terms().stream().flatMap(Filter::comparisons);
+            case AnyOf any -> any.alternatives().stream().flatMap(Filter::comparisons);
+            case Not not -> not.negated().comparisons();
+            case Comparison comparison -> Stream.of(comparison);
+        };
+    }
+
+    static List<Comparison> comparisonsAmong(List<Filter> filters) {
+        return filters.stream()
+                .flatMap(filter -> filter instanceof Comparison comparison ? Stream.of(comparison) : Stream.empty())
+                .toList();
+    }
 }

@@ -1,48 +1,61 @@
 package io.tidemark.engine.plan;
 
 import io.tidemark.engine.lookup.Condition;
-import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.engine.lookup.KeyRanges;
+import io.tidemark.engine.plan.Filter.Comparison;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.RowSize;
+import io.tidemark.format.schema.Type;
+import io.tidemark.timeline.state.Following;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A lookup in one index that finds every row matching some conditions. Under a function it finds others too.
+ * A lookup in one index that finds every row matching some comparisons. Under a further function it finds others too.
  * It has a key for each combination of the lists' values, so those are made only on demand.
  *
- * @param equalities on the index's first columns, in order
+ * @param equalities on the index's first terms, in order
  * @param bounds on the next one
  */
-record IndexProbe(IndexSpec index, List<ColumnFilter.OneOf> equalities, List<ColumnFilter> bounds) {
+public record IndexProbe(IndexSpec index, List<Comparison> equalities, List<Comparison> bounds) {
     private static final int MAX_KEYS = 250_000;
     private static final int BYTES_BESIDE_A_KEY = 96;
+
     /** Both ends of its range, and of the range of its entries. */
     private static final int COPIES_OF_A_KEY = 4;
 
-    /** Uses equalities on the index's first columns, as far as their keys fit, then the other conditions on the next one. */
-    static Optional<IndexProbe> of(IndexSpec index, List<ColumnFilter> conditions, long mostBytes) {
-        List<ColumnFilter.OneOf> equalities = new ArrayList<>();
+    private static final KeyRange EVERYTHING = new KeyRange(new byte[0], null);
+
+    /** Uses equalities on the index's first terms, as far as their keys fit, then the other comparisons on the next one. */
+    public static Optional<IndexProbe> of(IndexSpec index, List<Comparison> comparisons, long mostBytes) {
+        List<Comparison> equalities = new ArrayList<>();
         IndexProbe best = new IndexProbe(index, List.of(), List.of());
         for (int term = 0; term < index.terms().size() && best.equalities.size() == term; term++) {
-            Map<Boolean, List<ColumnFilter>> byEquality = conditionsOn(index.terms(), term, conditions)
-                    .collect(Collectors.partitioningBy(ColumnFilter.OneOf.class::isInstance));
-            IndexProbe bounded = new IndexProbe(index, best.equalities, byEquality.getOrDefault(false, List.of()));
+            Map<Boolean, List<Comparison>> byEquality = comparisonsOn(index.terms(), term, comparisons)
+                    .collect(Collectors.partitioningBy(one -> one.condition() instanceof Condition.In));
+            // Two comparisons on a list may be met by different elements.
+            List<Comparison> bounds = byEquality.getOrDefault(false, List.of()).stream()
+                    .limit(index.terms().term(term).ofElements() ? 1 : Long.MAX_VALUE)
+                    .toList();
+            IndexProbe bounded = new IndexProbe(index, best.equalities, bounds);
             byEquality.getOrDefault(true, List.of()).stream()
-                    .limit(1)
-                    .map(ColumnFilter.OneOf.class::cast)
-                    .forEach(equalities::add);
+                    .min(Comparator.comparingInt(IndexProbe::valueCount))
+                    .ifPresent(equalities::add);
             IndexProbe longer = new IndexProbe(index, List.copyOf(equalities), List.of());
             if (equalities.size() > term && longer.keys() <= MAX_KEYS && longer.heapBytes() <= mostBytes) {
                 best = longer;
@@ -56,133 +69,163 @@ record IndexProbe(IndexSpec index, List<ColumnFilter.OneOf> equalities, List<Col
                         : !probe.answered().isEmpty());
     }
 
-    private static Stream<ColumnFilter> conditionsOn(IndexTerms terms, int term, List<ColumnFilter> conditions) {
-        Column column = terms.fields().get(term);
-        boolean ordered = terms.keepsOrder(term);
-        Column computed = terms.values().get(term);
-        // Two conditions on a list may be met by different elements.
-        boolean open = !column.inList() || terms.fields().stream().limit(term).noneMatch(Column::inList);
-        return conditions.stream()
-                .filter(condition -> (condition.column().id() == column.id() && !column.inList())
-                        || (open
-                                && condition instanceof ColumnFilter.OneOf
-                                && condition.column().equals(computed)))
-                .filter(condition ->
-                        ordered || !(condition instanceof ColumnFilter.From || condition instanceof ColumnFilter.To));
+    private static Stream<Comparison> comparisonsOn(IndexTerms terms, int place, List<Comparison> comparisons) {
+        IndexTerms term = terms.term(place);
+        if (term.ofElements()
+                && IntStream.range(0, place)
+                        .anyMatch(earlier -> terms.term(earlier).ofElements())) {
+            return Stream.empty();
+        }
+        // A function turns equal texts into equal ones and a prefix into a prefix, but keeps no order.
+        return comparisons.stream()
+                .filter(one -> one.condition() instanceof Condition.Range
+                        ? isSame(one.term(), term)
+                        : isOfSameField(one.term(), term) && term.extendsFunctionsOf(one.term()));
     }
 
-    /** The conditions that go into the lookup. */
-    Set<ColumnFilter> answered() {
+    /** Whether an index's term has the values of a filter's. A followed table's index may hold them in a wider type. */
+    public static boolean isSame(IndexTerms one, IndexTerms other) {
+        return isOfSameField(one, other) && one.functions().equals(other.functions());
+    }
+
+    private static boolean isOfSameField(IndexTerms one, IndexTerms other) {
+        Column field = one.fields().getFirst();
+        Column its = other.fields().getFirst();
+        return field.id() == its.id()
+                && Following.indexed(field).type().equals(Following.indexed(its).type());
+    }
+
+    /** The comparisons that go into the lookup. */
+    public Set<Comparison> answered() {
         return Stream.concat(equalities.stream(), bounds.stream()).collect(Collectors.toSet());
     }
 
-    boolean isEquality() {
+    /** Those that every row meets which it finds. */
+    public Set<Comparison> proven() {
+        Set<Comparison> proven = new HashSet<>();
+        for (int place = 0;
+                place < Math.min(equalities.size() + 1, index.terms().size());
+                place++) {
+            IndexTerms term = index.terms().term(place);
+            for (Comparison one : place < equalities.size() ? List.of(equalities.get(place)) : bounds) {
+                // Behind another term, a null also stands in for a list with no element.
+                boolean standIn = place > 0 && term.ofElements() && one.condition() instanceof Condition.IsNull;
+                if (isSame(one.term(), term) && !standIn) {
+                    proven.add(one);
+                }
+            }
+        }
+        return proven;
+    }
+
+    public boolean isEquality() {
         return equalities.size() == index.terms().size();
     }
 
     /** What its keys take during a search. */
-    long heapBytes() {
+    public long heapBytes() {
         long keyBytes = Stream.concat(equalities.stream(), bounds.stream())
                 .mapToLong(IndexProbe::meanSize)
                 .sum();
         return keys() * (BYTES_BESIDE_A_KEY + COPIES_OF_A_KEY * keyBytes);
     }
 
-    private long keys() {
-        return equalities.stream().mapToLong(list -> list.values().size()).reduce(1, Math::multiplyExact);
+    /** How many combinations of values its equalities have. */
+    public long keys() {
+        return equalities.stream().mapToLong(IndexProbe::valueCount).reduce(1, Math::multiplyExact);
     }
 
-    private static long meanSize(ColumnFilter condition) {
-        return switch (condition) {
-            case ColumnFilter.OneOf list ->
-                list.values().stream().mapToLong(RowSize::ofValue).sum()
-                        / Math.max(1, list.values().size());
-            case ColumnFilter.Prefix prefix -> RowSize.ofValue(prefix.start());
-            case ColumnFilter.From from -> RowSize.ofValue(from.value());
-            case ColumnFilter.To to -> RowSize.ofValue(to.value());
-            case ColumnFilter.IsNull _ -> 0;
+    private static int valueCount(Comparison equality) {
+        return ((Condition.In) equality.condition()).values().size();
+    }
+
+    private static long meanSize(Comparison comparison) {
+        return switch (comparison.condition()) {
+            case Condition.In in ->
+                in.values().stream().mapToLong(IndexProbe::sizeOf).sum()
+                        / Math.max(1, in.values().size());
+            case Condition.Prefix prefix -> sizeOf(prefix.leading());
+            case Condition.Range range -> sizeOf(range.from()) + sizeOf(range.to());
+            default -> 0;
         };
     }
 
-    Condition condition() {
-        List<Object[]> leads = List.<Object[]>of(new Object[0]);
-        for (ColumnFilter.OneOf equality : equalities) {
+    private static long sizeOf(@Nullable Object @Nullable [] value) {
+        return value == null ? 0 : RowSize.ofValue(value[0]);
+    }
+
+    public Condition condition() {
+        List<@Nullable Object[]> leads = leads(equalities.size());
+        if (isEquality()) {
+            return new Condition.In(leads);
+        }
+        List<KeyRange> ranges = new ArrayList<>();
+        for (@Nullable Object[] lead : leads) {
+            KeyRanges kept = new KeyRanges(List.of(startingWith(lead)));
+            for (Comparison bound : bounds) {
+                KeyRanges before = kept;
+                kept = new KeyRanges(rangesOf(lead, bound.condition()).stream()
+                        .flatMap(range -> before.within(range).ranges().stream())
+                        .toList());
+            }
+            ranges.addAll(kept.ranges());
+        }
+        return new Condition.Encoded(ranges);
+    }
+
+    /** The keys in which a term has this stored value. Each term before it must have an equality of one value, not null. */
+    public KeyRange having(int place, @Nullable Object value) {
+        @Nullable Object[] lead = leads(place).getFirst();
+        return value == null ? nullAfter(lead) : startingWith(append(lead, value));
+    }
+
+    private List<@Nullable Object[]> leads(int terms) {
+        List<@Nullable Object[]> leads = List.<@Nullable Object[]>of(new Object[0]);
+        for (Comparison equality : equalities.subList(0, terms)) {
+            List<@Nullable Object[]> values = ((Condition.In) equality.condition()).values();
             leads = leads.stream()
-                    .flatMap(lead -> equality.values().stream().map(value -> append(lead, value)))
+                    .flatMap(lead ->
+                            values.stream().filter(value -> value[0] != null).map(value -> append(lead, value[0])))
                     .toList();
         }
-        return isEquality()
-                ? new Condition.In(leads)
-                : new Condition.Encoded(within(index.terms().encoder(), index, leads, bounds));
+        return leads;
     }
 
-    /** Whether an index on the condition's column would find the value. */
-    static boolean matches(ColumnFilter condition, Object value) {
-        byte[] key = new KeyEncoder(List.of(condition.column())).encode(new Object[] {value});
-        return rangesOf(condition).stream().anyMatch(range -> range.contains(key, 0, key.length));
-    }
-
-    /** The condition as keys of its column alone. */
-    static List<KeyRange> rangesOf(ColumnFilter condition) {
-        IndexSpec index = new IndexSpec(0, Layout.SORTED, List.of(condition.column()));
-        KeyEncoder encoder = index.terms().encoder();
-        return condition instanceof ColumnFilter.OneOf oneOf
-                ? oneOf.values().stream()
-                        .map(one -> KeyRange.exactly(encoder.encode(new Object[] {one})))
-                        .toList()
-                : List.of(rangeOf(encoder, index, new Object[0], condition));
-    }
-
-    private static List<KeyRange> within(
-            KeyEncoder encoder, IndexSpec index, List<Object[]> leads, List<ColumnFilter> bounds) {
-        List<KeyRange> ranges = new ArrayList<>();
-        for (Object[] stored : leads) {
-            @Nullable Object[] lead = index.terms().applyTo(stored);
-            KeyRange range = lead.length == 0 ? new KeyRange(new byte[0], null) : startingWith(encoder, lead);
-            for (ColumnFilter bound : bounds) {
-                range = intersect(range, rangeOf(encoder, index, stored, bound));
-            }
-            if (range.to() == null || Arrays.compareUnsigned(range.from(), range.to()) < 0) {
-                ranges.add(range);
-            }
-        }
-        return ranges;
-    }
-
-    private static KeyRange rangeOf(KeyEncoder encoder, IndexSpec index, Object[] lead, ColumnFilter bound) {
-        KeyRange everything = new KeyRange(new byte[0], null);
-        return switch (bound) {
-            case ColumnFilter.Prefix prefix -> encoder.prefix(index.terms().applyTo(append(lead, prefix.start())));
-            case ColumnFilter.From from -> {
-                @Nullable Object[] values = index.terms().applyTo(append(lead, from.value()));
-                byte[] after = from.inclusive() ? null : encoder.after(values);
-                yield after == null ? encoder.range(values, null) : new KeyRange(after, null);
-            }
-            case ColumnFilter.To to -> {
-                @Nullable Object[] values = index.terms().applyTo(append(lead, to.value()));
-                byte[] end = to.inclusive()
-                        ? encoder.after(values)
-                        : encoder.range(values, null).from();
-                yield new KeyRange(encoder.range(null, null).from(), end);
-            }
-            case ColumnFilter.IsNull _ -> lead.length == 0 ? encoder.isNull() : everything;
-            case ColumnFilter.OneOf _ -> everything;
+    private List<KeyRange> rangesOf(@Nullable Object[] lead, Condition bound) {
+        KeyRange nulls = nullAfter(lead);
+        Condition whole = switch (bound) {
+            case Condition.Prefix prefix -> new Condition.Prefix(append(lead, prefix.leading()[0]));
+            case Condition.Range range ->
+                new Condition.Range(
+                        range.from() == null ? null : append(lead, range.from()[0]),
+                        range.withFrom(),
+                        range.to() == null ? null : append(lead, range.to()[0]),
+                        range.withTo());
+            default -> null;
         };
+        return whole == null
+                ? List.of(nulls)
+                : KeyRanges.of(whole, "", index)
+                        .within(new KeyRange(Objects.requireNonNull(nulls.to()), null))
+                        .ranges();
     }
 
-    private static KeyRange startingWith(KeyEncoder encoder, @Nullable Object[] values) {
-        return new KeyRange(encoder.range(values, null).from(), encoder.after(values));
+    private KeyRange startingWith(@Nullable Object[] lead) {
+        return lead.length == 0
+                ? EVERYTHING
+                : index.terms().encoder().leading(index.terms().applyTo(lead)).orElseThrow();
     }
 
-    private static KeyRange intersect(KeyRange a, KeyRange b) {
-        byte[] from = Arrays.compareUnsigned(a.from(), b.from()) >= 0 ? a.from() : b.from();
-        byte[] to = a.to() == null || (b.to() != null && Arrays.compareUnsigned(b.to(), a.to()) < 0) ? b.to() : a.to();
-        return new KeyRange(from, to);
+    private KeyRange nullAfter(@Nullable Object[] lead) {
+        return index.terms().encoder().nullAfter(startingWith(lead).from(), lead.length);
     }
 
-    private static Object[] append(Object[] values, Object value) {
-        Object[] longer = Arrays.copyOf(values, values.length + 1);
-        longer[values.length] = value;
+    private @Nullable Object[] append(@Nullable Object[] values, @Nullable Object value) {
+        @Nullable Object[] longer = Arrays.copyOf(values, values.length + 1);
+        longer[values.length] = value instanceof Integer narrow
+                        && index.terms().fields().get(values.length).type() == Type.Primitive.LONG
+                ? (Object) narrow.longValue()
+                : value;
         return longer;
     }
 }

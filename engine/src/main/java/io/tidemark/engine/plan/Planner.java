@@ -75,8 +75,8 @@ public final class Planner {
     }
 
     private long keyBytesOf(Filter filter) {
-        List<Filter> terms = conjuncts(filter).toList();
-        long own = probes(conditionsAmong(terms)).stream()
+        List<Filter> terms = filter.conjuncts();
+        long own = probes(Filter.comparisonsAmong(terms)).stream()
                 .mapToLong(probe -> probe.getValue().heapBytes())
                 .sum();
         return own
@@ -88,14 +88,11 @@ public final class Planner {
     }
 
     /** Those of the files in which each value is known to be null or to meet the condition, so that no row needs the test. */
-    public Set<Long> proving(ColumnFilter bound, Collection<Long> files) {
-        return bound.column().path() != null
+    public Set<Long> proving(Filter.Comparison bound, Collection<Long> files) {
+        return !bound.term().plain() || bound.ranges().ranges().isEmpty()
                 ? Set.of()
                 : new FileStatistics(reader, state)
-                        .within(
-                                files,
-                                bound.column(),
-                                IndexProbe.rangesOf(bound).getFirst());
+                        .within(files, bound.field(), bound.ranges().ranges().getFirst());
     }
 
     TableReader reader() {
@@ -115,7 +112,7 @@ public final class Planner {
     Selection select(Filter filter, @Nullable Selection among) {
         return filter instanceof Filter.AnyOf any
                 ? selectAny(any.alternatives(), among)
-                : selectAll(conjuncts(filter).toList(), among);
+                : selectAll(filter.conjuncts(), among);
     }
 
     private @Nullable Selection selectAny(List<Filter> alternatives, @Nullable Selection among) {
@@ -140,8 +137,7 @@ public final class Planner {
 
     /** A join on several columns has an alternative for each key. Those that one index answers share a search. */
     private boolean addToBatch(Filter alternative, Map<Long, List<KeyRange>> byIndexId) {
-        List<Map.Entry<Index, IndexProbe>> probes =
-                probes(conditionsAmong(conjuncts(alternative).toList()));
+        List<Map.Entry<Index, IndexProbe>> probes = probes(Filter.comparisonsAmong(alternative.conjuncts()));
         if (probes.size() != 1) {
             return false;
         }
@@ -153,14 +149,8 @@ public final class Planner {
         return true;
     }
 
-    private static List<ColumnFilter> conditionsAmong(List<Filter> terms) {
-        return terms.stream()
-                .flatMap(term -> term instanceof ColumnFilter condition ? Stream.of(condition) : Stream.empty())
-                .toList();
-    }
-
     private @Nullable Selection selectAll(List<Filter> terms, @Nullable Selection among) {
-        List<ColumnFilter> conditions = conditionsAmong(terms);
+        List<Filter.Comparison> conditions = Filter.comparisonsAmong(terms);
         List<Map.Entry<Index, IndexProbe>> probes = probes(conditions);
         Selection few = among == null ? byRecordKey(probes) : null;
         Selection selection = byStatistics(conditions, probes, byPath(conditions, few == null ? among : few));
@@ -197,8 +187,8 @@ public final class Planner {
     }
 
     /** The most selective index first: equalities before ranges, more columns before fewer, and then fewer functions. */
-    private List<Map.Entry<Index, IndexProbe>> probes(List<ColumnFilter> conditions) {
-        Set<ColumnFilter> answered = new HashSet<>();
+    private List<Map.Entry<Index, IndexProbe>> probes(List<Filter.Comparison> conditions) {
+        Set<Filter.Comparison> answered = new HashSet<>();
         Comparator<IndexProbe> selective = Comparator.comparing(IndexProbe::isEquality)
                 .thenComparing(probe -> probe.answered().size())
                 .reversed();
@@ -231,21 +221,21 @@ public final class Planner {
 
     /** A followed table's manifests have statistics already, and an equality on an index needs none. */
     private @Nullable Selection byStatistics(
-            List<ColumnFilter> conditions, List<Map.Entry<Index, IndexProbe>> probes, @Nullable Selection among) {
+            List<Filter.Comparison> conditions, List<Map.Entry<Index, IndexProbe>> probes, @Nullable Selection among) {
         Selection selection = among;
-        for (ColumnFilter condition : conditions) {
+        for (Filter.Comparison condition : conditions) {
             boolean indexed = probes.stream()
                     .map(Map.Entry::getValue)
                     .anyMatch(probe -> probe.isEquality() && probe.answered().contains(condition));
             if (!indexed
                     && state.following() == null
-                    && condition.column().path() == null
-                    && !(condition instanceof ColumnFilter.IsNull)) {
+                    && condition.term().plain()
+                    && !(condition.condition() instanceof Condition.IsNull)) {
                 Set<Long> admitted = new FileStatistics(reader, state)
                         .admitting(
                                 filesOf(selection).map(DataFile::id).toList(),
-                                condition.column(),
-                                IndexProbe.rangesOf(condition));
+                                condition.field(),
+                                condition.ranges().ranges());
                 selection = both(selection, Selection.ofFiles(admitted));
             }
         }
@@ -253,12 +243,13 @@ public final class Planner {
     }
 
     /** Leaves out the files whose path holds a value that the filter rules out. */
-    private @Nullable Selection byPath(List<ColumnFilter> conditions, @Nullable Selection among) {
+    private @Nullable Selection byPath(List<Filter.Comparison> conditions, @Nullable Selection among) {
         Set<Integer> inPaths = PathColumns.of(state.header().properties()).stream()
                 .flatMap(List::stream)
                 .collect(Collectors.toSet());
-        List<ColumnFilter> onPaths = conditions.stream()
-                .filter(condition -> inPaths.contains(condition.column().id()))
+        List<Filter.Comparison> onPaths = conditions.stream()
+                .filter(condition -> condition.term().plain()
+                        && inPaths.contains(condition.field().id()))
                 .toList();
         // A followed table's manifests have its partitions.
         if (onPaths.isEmpty() || state.following() != null) {
@@ -274,10 +265,15 @@ public final class Planner {
         return both(among, Selection.ofFiles(admitted));
     }
 
-    private static boolean admits(ColumnFilter condition, Map<Integer, String> constants) {
-        String text = constants.get(condition.column().id());
-        return text == null
-                || IndexProbe.matches(condition, Values.parse(condition.column().type(), text));
+    private static boolean admits(Filter.Comparison condition, Map<Integer, String> constants) {
+        String text = constants.get(condition.field().id());
+        if (text == null) {
+            return true;
+        }
+        byte[] key = condition.term().encoder().encode(new Object[] {
+            Values.parse(condition.field().type(), text)
+        });
+        return condition.ranges().contains(key, 0, key.length);
     }
 
     private Stream<DataFile> filesOf(@Nullable Selection selection) {
@@ -288,11 +284,5 @@ public final class Planner {
 
     private static Selection both(@Nullable Selection first, Selection second) {
         return first == null ? second : second.and(first);
-    }
-
-    private static Stream<Filter> conjuncts(Filter filter) {
-        return filter instanceof Filter.AllOf all
-                ? all.terms().stream().flatMap(Planner::conjuncts)
-                : Stream.of(filter);
     }
 }

@@ -16,12 +16,12 @@ import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.imports.NewPartitions;
-import io.tidemark.engine.plan.ColumnFilter;
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.engine.plan.Planner;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
@@ -91,7 +91,8 @@ class NoPassOverFilesTest {
             serve(() -> {
                 server.execute("t", new Clean(0L, true));
                 TableState table = server.table("t");
-                Filter seven = new ColumnFilter.OneOf(SCHEMA.columns().getFirst(), List.of(7L));
+                Filter seven = Filter.Comparison.oneOf(
+                        IndexTerms.of(List.of(SCHEMA.columns().getFirst())), List.of(7L));
 
                 assertThat(new Planner(server.reader("t"), table, table.instant())
                                 .plan(seven)

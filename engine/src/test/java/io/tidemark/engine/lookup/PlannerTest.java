@@ -3,12 +3,12 @@ package io.tidemark.engine.lookup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.plan.ColumnFilter;
 import io.tidemark.engine.plan.FileCopies;
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.engine.plan.Plan;
 import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.engine.plan.Planner;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.health.Standing;
 import io.tidemark.store.health.StoreHealth;
@@ -107,7 +107,7 @@ class PlannerTest {
     }
 
     private Filter is(String column, Object value) {
-        return new ColumnFilter.OneOf(table.schema.column(column), List.of(value));
+        return Filter.Comparison.oneOf(IndexTerms.of(List.of(table.schema.column(column))), List.of(value));
     }
 
     private static Object[] row(String id, String postcode) {

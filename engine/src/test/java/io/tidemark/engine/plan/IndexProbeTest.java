@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
@@ -20,8 +21,9 @@ class IndexProbeTest {
 
     @Test
     void aFilterOnTheFirstColumnFindsEveryValueOfTheLast() {
-        for (ColumnFilter filter :
-                List.of(new ColumnFilter.OneOf(DEPOT, List.of("a")), new ColumnFilter.To(DEPOT, "a", true))) {
+        for (Filter.Comparison filter : List.of(
+                Filter.Comparison.oneOf(IndexTerms.of(List.of(DEPOT)), List.of("a")),
+                Filter.Comparison.to(IndexTerms.of(List.of(DEPOT)), "a", true))) {
             assertThat(finds(filter, "a", new UUID(-1, -1))).isTrue();
             assertThat(finds(filter, "a0", new UUID(0, 0))).isFalse();
         }
@@ -32,15 +34,15 @@ class IndexProbeTest {
         Column note = new Column(3, "note", Type.Primitive.STRING, false);
         List<Object> texts =
                 IntStream.range(0, 500).<Object>mapToObj(String::valueOf).toList();
-        ColumnFilter depots = new ColumnFilter.OneOf(DEPOT, texts);
+        Filter.Comparison depots = Filter.Comparison.oneOf(IndexTerms.of(List.of(DEPOT)), texts);
         String longText = "x".repeat(10_000);
-        for (ColumnFilter second : List.of(
-                new ColumnFilter.OneOf(note, texts),
-                new ColumnFilter.OneOf(note, List.of(longText)),
-                new ColumnFilter.Prefix(note, longText),
-                new ColumnFilter.From(note, longText, true))) {
+        for (Filter.Comparison second : List.of(
+                Filter.Comparison.oneOf(IndexTerms.of(List.of(note)), texts),
+                Filter.Comparison.oneOf(IndexTerms.of(List.of(note)), List.of(longText)),
+                Filter.Comparison.prefix(IndexTerms.of(List.of(note)), longText),
+                Filter.Comparison.from(IndexTerms.of(List.of(note)), longText, true))) {
             IndexSpec sorted = new IndexSpec(1, Layout.SORTED, List.of(DEPOT, note));
-            List<ColumnFilter> both = List.of(depots, second);
+            List<Filter.Comparison> both = List.of(depots, second);
 
             assertThat(IndexProbe.of(sorted, both, 1 << 30).orElseThrow().answered())
                     .hasSize(2);
@@ -52,7 +54,7 @@ class IndexProbeTest {
         }
     }
 
-    private static boolean finds(ColumnFilter filter, Object... row) {
+    private static boolean finds(Filter.Comparison filter, Object... row) {
         byte[] key = new KeyEncoder(INDEX.columns()).encode(row);
         Condition.Encoded ranges = (Condition.Encoded) IndexProbe.of(INDEX, List.of(filter), Long.MAX_VALUE)
                 .orElseThrow()

@@ -128,9 +128,12 @@ public final class KeyEncoder {
 
     /** Keys whose first column is null. */
     public KeyRange isNull() {
-        return columns.size() == 1
-                ? KeyRange.exactly(new byte[0])
-                : new KeyRange(new byte[] {KeyBuffer.NULL}, new byte[] {KeyBuffer.PRESENT});
+        return nullAfter(new byte[0], 0);
+    }
+
+    /** Keys whose columns before that one are these bytes, and in which it is null. */
+    public KeyRange nullAfter(byte[] start, int column) {
+        return isLast(column) ? KeyRange.exactly(start) : KeyRange.startingWith(Arrays.copyOf(start, start.length + 1));
     }
 
     /** The gaps in which a row may lie, if its unreadable values were rounded down to give this key. */

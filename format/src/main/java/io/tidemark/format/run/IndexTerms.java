@@ -122,8 +122,19 @@ public record IndexTerms(List<Column> fields, Map<Integer, List<TextFunction>> f
     }
 
     public IndexTerms first() {
-        return new IndexTerms(
-                List.of(fields.get(0)), functions.containsKey(0) ? Map.of(0, functions.get(0)) : Map.of());
+        return term(0);
+    }
+
+    public IndexTerms term(int place) {
+        List<TextFunction> applied = functions.get(place);
+        return new IndexTerms(List.of(fields.get(place)), applied == null ? Map.of() : Map.of(0, applied));
+    }
+
+    /** For single terms: whether its functions are the other's, and then perhaps more. */
+    public boolean extendsFunctionsOf(IndexTerms other) {
+        List<TextFunction> own = functions.getOrDefault(0, List.of());
+        List<TextFunction> its = other.functions.getOrDefault(0, List.of());
+        return own.size() >= its.size() && own.subList(0, its.size()).equals(its);
     }
 
     /** As {@link #parse} takes them. */
@@ -179,11 +190,6 @@ public record IndexTerms(List<Column> fields, Map<Integer, List<TextFunction>> f
         return values().stream()
                 .takeWhile(value -> value.id() != DERIVED && value.path() == null)
                 .toList();
-    }
-
-    /** Whether the term's values are in the order of its field's, so that a range of the one is a range of the other. */
-    public boolean keepsOrder(int term) {
-        return !functions.containsKey(term);
     }
 
     /** What the first terms would be if their fields had these values. */

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds entries in runs. Entries of dropped files are left out, and consumers are called on the caller's thread. */
@@ -70,6 +71,7 @@ public final class RunReader {
 
     private static final int PARALLEL_READS = 16;
     private static final int MAX_GAP_BLOCKS = 8;
+    private static final int MOST_ENTRIES_COUNTED = 4 * Block.MAX_ENTRIES;
     private static final int MAX_READ_BYTES = 1 << 20;
     // Longer reads are scans, which would push the blocks of point lookups out of the cache.
     private static final int MAX_CACHED_READ_BYTES = 128 << 10;
@@ -155,6 +157,33 @@ public final class RunReader {
     /** The same for a search that goes backwards from the ranges' end. */
     public byte @Nullable [] reachBack(Run run, List<KeyRange> ranges, int blocks) {
         return Reach.keyBefore(blocks, run, Span.of(Layout.SORTED, ranges), this::sortedDirectory);
+    }
+
+    /** About how many entries lie in a few ranges. It counts them if they are few, and otherwise reads only directories. */
+    public long estimate(Layout layout, Run run, List<KeyRange> ranges) {
+        long entries = 0;
+        for (Span span : Span.of(layout, ranges)) {
+            for (Shard shard : run.shards()) {
+                if (span.from().compareTo(shard.first()) <= 0 && span.endsAfter(shard.last())) {
+                    entries += shard.entries();
+                } else if (shard.entries() > MOST_ENTRIES_COUNTED
+                        && span.from().compareTo(shard.last()) <= 0
+                        && span.endsAfter(shard.first())) {
+                    Directory directory = ShardReader.open(store, cache, limits, layout, shard.address())
+                            .directory();
+                    entries += IntStream.range(
+                                    directory.firstBlockFrom(span.from()) + 1, directory.endBlockBefore(span.to()) - 1)
+                            .mapToLong(directory::entries)
+                            .sum();
+                }
+            }
+        }
+        if (entries > MOST_ENTRIES_COUNTED) {
+            return entries;
+        }
+        long[] counted = {0};
+        find(layout, run, ranges, (fileId, position) -> counted[0]++);
+        return counted[0];
     }
 
     private Directory sortedDirectory(Shard shard) {

@@ -46,6 +46,14 @@ public final class FieldPaths {
         return column;
     }
 
+    /** The name of the nearest column or field that a read can return with it. */
+    public static String nameOfReadable(Column field) {
+        return stepsTo(field).stream()
+                .takeWhile(step -> !step.element())
+                .map(Column.Step::name)
+                .collect(Collectors.joining("."));
+    }
+
     public static TidemarkException unknown(Schema schema, String name) {
         return ErrorCode.INVALID.error("Unknown column '" + name + "'. The table has "
                 + Stream.concat(schema.columns().stream(), near(schema, name).limit(MOST_NAMES_SHOWN))

@@ -1,9 +1,10 @@
 package io.tidemark.iceberg.read;
 
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.plan.ColumnFilter;
 import io.tidemark.engine.plan.Filter;
+import io.tidemark.engine.plan.Filter.Comparison;
 import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.schema.RawText;
@@ -44,7 +45,7 @@ final class Filters {
     }
 
     /** Empty for a predicate that no index can be trusted with. */
-    static Optional<ColumnFilter> onColumn(UnboundPredicate<?> unbound, IcebergView view, boolean caseSensitive) {
+    static Optional<Comparison> onColumn(UnboundPredicate<?> unbound, IcebergView view, boolean caseSensitive) {
         if (!(bind(unbound, view.icebergSchema(), caseSensitive) instanceof BoundPredicate<?> predicate)
                 || !(predicate.term() instanceof BoundReference<?> reference)) {
             return Optional.empty();
@@ -119,12 +120,13 @@ final class Filters {
         }
     }
 
-    private static @Nullable ColumnFilter of(Column column, BoundPredicate<?> predicate) {
+    private static @Nullable Comparison of(Column column, BoundPredicate<?> predicate) {
         if (column.type().nested()) {
             return null;
         }
+        IndexTerms term = IndexTerms.of(List.of(column));
         if (predicate.isUnaryPredicate()) {
-            return predicate.op() == Expression.Operation.IS_NULL ? new ColumnFilter.IsNull(column) : null;
+            return predicate.op() == Expression.Operation.IS_NULL ? Comparison.isNull(term) : null;
         }
         if (predicate.isSetPredicate()) {
             List<Object> values = predicate.asSetPredicate().literalSet().stream()
@@ -132,7 +134,7 @@ final class Filters {
                     .toList();
             boolean usable =
                     predicate.op() == Expression.Operation.IN && values.stream().allMatch(value -> fits(column, value));
-            return usable ? new ColumnFilter.OneOf(column, values) : null;
+            return usable ? Comparison.oneOf(term, values) : null;
         }
         Object value = IcebergSchemas.fromInternal(
                 column.type(), predicate.asLiteralPredicate().literal().value());
@@ -143,12 +145,12 @@ final class Filters {
         boolean ordered = column.type() != Type.Primitive.UUID;
         boolean floating = IcebergSchemas.floating(column);
         return switch (predicate.op()) {
-            case EQ -> new ColumnFilter.OneOf(column, List.of(value));
-            case STARTS_WITH -> value instanceof String start ? new ColumnFilter.Prefix(column, start) : null;
-            case GT -> ordered ? new ColumnFilter.From(column, value, floating) : null;
-            case GT_EQ -> ordered ? new ColumnFilter.From(column, value, true) : null;
-            case LT -> ordered ? new ColumnFilter.To(column, value, floating) : null;
-            case LT_EQ -> ordered ? new ColumnFilter.To(column, value, true) : null;
+            case EQ -> Comparison.oneOf(term, List.of(value));
+            case STARTS_WITH -> value instanceof String start ? Comparison.prefix(term, start) : null;
+            case GT -> ordered ? Comparison.from(term, value, floating) : null;
+            case GT_EQ -> ordered ? Comparison.from(term, value, true) : null;
+            case LT -> ordered ? Comparison.to(term, value, floating) : null;
+            case LT_EQ -> ordered ? Comparison.to(term, value, true) : null;
             default -> null;
         };
     }

@@ -14,14 +14,19 @@ import io.tidemark.format.text.JsonValues;
 import io.tidemark.node.http.Fields;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a lookup's condition, whose values take their types from the index's columns. */
 final class Conditions {
     private static final List<String> SIMPLE_KINDS = List.of("equals", "in", "prefix", "is_null");
+    private static final String RANGE = "from/to";
+
+    /** A deletion takes neither {@code above} nor {@code through}. */
+    private static final List<String> ENDS = List.of("from", "above", "to", "through");
+
     private static final Pattern DAY = Pattern.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}");
 
     private interface Probes {
@@ -54,17 +59,17 @@ final class Conditions {
         request.value("in").ifPresent(values -> values.forEach(value -> checkSpelling(value, columns, rules)));
         List<String> kinds =
                 new ArrayList<>(SIMPLE_KINDS.stream().filter(request::mentions).toList());
-        if (request.mentions("from") || request.mentions("to")) {
-            kinds.add("from/to");
+        if (ENDS.stream().anyMatch(request::mentions)) {
+            kinds.add(RANGE);
         }
         if (kinds.size() > 1) {
             // Generated clients send null for every field that they leave unset.
-            kinds.removeIf(kind -> Stream.of(kind.split("/"))
-                    .allMatch(field -> request.value(field).isEmpty()));
+            kinds.removeIf(kind -> (kind.equals(RANGE) ? ENDS : List.of(kind))
+                    .stream().allMatch(field -> request.value(field).isEmpty()));
         }
         if (kinds.size() != 1) {
             throw ErrorCode.INVALID.error(
-                    "Invalid lookup: give exactly one of equals, in, prefix, from/to and is_null, not " + kinds);
+                    "Invalid condition: give exactly one of equals, in, prefix, from/to and is_null, not " + kinds);
         }
         return switch (kinds.getFirst()) {
             case "equals" -> new Condition.In(List.<Object[]>of(leading(present(request, "equals"), columns, probes)));
@@ -82,13 +87,22 @@ final class Conditions {
             }
             default ->
                 new Condition.Range(
-                        request.value("from")
+                        end(request, "from", "above")
                                 .map(end -> leading(end, columns, probes))
                                 .orElse(null),
-                        request.value("to")
+                        request.value("above").isEmpty(),
+                        end(request, "to", "through")
                                 .map(end -> leading(end, columns, probes))
-                                .orElse(null));
+                                .orElse(null),
+                        request.value("through").isPresent());
         };
+    }
+
+    private static Optional<JsonNode> end(Fields request, String usual, String other) {
+        if (request.value(usual).isPresent() && request.value(other).isPresent()) {
+            throw ErrorCode.INVALID.error("Invalid range: give " + usual + " or " + other + ", not both");
+        }
+        return request.value(usual).or(() -> request.value(other));
     }
 
     private static void checkSpelling(JsonNode value, List<Column> columns, Supplier<InputRules> rules) {

@@ -2,6 +2,7 @@ package io.tidemark.node.api;
 
 import io.tidemark.core.HeapAccount;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.query.Query;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.FieldPaths;
@@ -18,6 +19,7 @@ final class ReadMemory {
     private static final long MIB = 1 << 20;
     private static final int FEW_VALUES = 16;
     private static final long SEARCH_BYTES = 20 * MIB;
+    private static final long SMALL_SORT_BYTES = MIB;
     private static final long COUNT_BYTES = 32 * MIB;
     private static final int ROWS_BETWEEN_MEASURES = 16;
     private static final int SMALL_ANSWER_ROWS = 1024;
@@ -40,6 +42,28 @@ final class ReadMemory {
         if (!few) {
             exchange.reserveMemory(HeapAccount.SEARCHES, SEARCH_BYTES);
         }
+    }
+
+    /** For one query, on its request's thread. */
+    static Query.Memory ofQuery(Exchange exchange, Runnable reserveScan) {
+        return new Query.Memory() {
+            @Override
+            public void forSearch(long keyBytes) {
+                exchange.reserveMemory(HeapAccount.SEARCHES, SEARCH_BYTES + keyBytes);
+            }
+
+            @Override
+            public void forScan() {
+                reserveScan.run();
+            }
+
+            @Override
+            public void forSort(long bytes) {
+                if (bytes > SMALL_SORT_BYTES) {
+                    exchange.reserveMemory(HeapAccount.LARGE_READS, LARGE_ANSWER_BYTES + bytes);
+                }
+            }
+        };
     }
 
     static void reserveCount(Exchange exchange) {

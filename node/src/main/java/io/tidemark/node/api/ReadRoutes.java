@@ -10,9 +10,13 @@ import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.Count;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.lookup.ReadStats;
 import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.engine.query.Query;
 import io.tidemark.engine.verify.Verification;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.FieldPaths;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
 import io.tidemark.format.text.MediaType;
@@ -22,25 +26,29 @@ import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
+import io.tidemark.node.metrics.IndexUse;
 import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Scans, lookups, and the check of one against the other. */
-record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
+/** Scans, lookups and queries, and the check of an index against a scan. */
+record ReadRoutes(Server server, Scheduler scheduler, IndexUse use, TimeTravel timeTravel) {
     private static final int LONGEST_TERMS = 2048;
 
-    ReadRoutes(Server server, Scheduler scheduler) {
-        this(server, scheduler, new TimeTravel(server, scheduler));
+    ReadRoutes(Server server, Scheduler scheduler, IndexUse use) {
+        this(server, scheduler, use, new TimeTravel(server, scheduler));
     }
 
     List<Route> routes() {
@@ -50,6 +58,8 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
                 Route.of("POST", Paths.TABLE + "/scan", Lane.SCAN, this::scanByBody)
                         .needing(Access.READ),
                 Route.of("POST", Paths.INDEX + "/lookup", Lane.LOOKUP, this::lookup)
+                        .needing(Access.READ),
+                Route.of("POST", Paths.TABLE + "/query", Lane.LOOKUP, this::query)
                         .needing(Access.READ),
                 Route.json("POST", Paths.INDEX + "/verify", Lane.SCAN, this::verify));
     }
@@ -106,7 +116,9 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
                 "in",
                 "prefix",
                 "from",
+                "above",
                 "to",
+                "through",
                 "is_null",
                 "at",
                 "snapshot_id",
@@ -125,9 +137,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
         Duration maxLag = maxLag(request.integer("max_lag_ms", 0));
         ReadOptions options = lookupOptions(target, request).withMaxLag(maxLag);
         boolean explain = options.explain();
-        if ((explain || request.flag("count")) && reply.format() != MediaType.JSON) {
-            throw ErrorCode.INVALID.error("Invalid lookup: count and explain come only as JSON");
-        }
+        checkOptions("lookup", request, options, reply);
 
         ReadMemory.reserveSearch(exchange, request);
         Function<List<Column>, Condition> condition = columns -> {
@@ -136,9 +146,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
         };
         String index = Paths.index(exchange);
         if (request.flag("count")) {
-            if (options.columns() != null || options.after() != null || options.addresses()) {
-                throw ErrorCode.INVALID.error("Invalid lookup: count does not go with columns, after or addresses");
-            }
+
             ReadMemory.reserveCount(exchange);
             Count count = target.readValues(
                     options,
@@ -146,13 +154,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
                     index,
                     (reader, asked) -> reader.count(index, condition, asked),
                     Count::instant);
-            ObjectNode view = Json.object()
-                    .put("instant", count.instant())
-                    .put("count", count.count())
-                    .putPOJO("stats", count.stats());
-            nameSnapshot(exchange, target.snapshotRead());
-            exchange.setHeader(RowReply.INSTANT_HEADER, Long.toString(count.instant()));
-            exchange.sendJson(explain ? view.putPOJO("explain", count.explain()) : view);
+            send(exchange, target, count, explain);
             return;
         }
         Supplier<Answer> lookup = () -> target.readValues(
@@ -165,6 +167,89 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
             nameSnapshot(exchange, target.snapshotRead());
             reply.send(answer, true, explain);
         }
+    }
+
+    private void query(Exchange exchange) throws IOException {
+        Fields request = exchange.fields(
+                "where",
+                "order_by",
+                "limit_by",
+                "scan",
+                "at",
+                "snapshot_id",
+                "at_time",
+                "max_lag_ms",
+                "columns",
+                "limit",
+                "after",
+                "count",
+                "addresses",
+                "explain");
+        Queries.checkSize(request);
+        RowReply reply = new RowReply(exchange, scheduler);
+        ReadTarget target = new ReadTarget(server, Paths.table(exchange));
+        ReadOptions options = lookupOptions(target, request).withMaxLag(maxLag(request.integer("max_lag_ms", 0)));
+        checkOptions("query", request, options, reply);
+        List<String> sources = new ArrayList<>();
+        Function<Schema, Query> query = schema -> {
+            Query parsed = Queries.parse(request, schema, () -> InputProperties.rulesOf(target.justRead()));
+            parsed.sources().forEach(column -> sources.add(FieldPaths.nameOfReadable(column)));
+            return parsed;
+        };
+        Query.Memory memory = ReadMemory.ofQuery(
+                exchange, () -> ReadMemory.reserveScan(exchange, target.justRead(), reply.format(), options));
+        if (request.flag("count")) {
+            if (request.value("limit").isPresent()) {
+                throw ErrorCode.INVALID.error("Invalid query: count takes no limit");
+            }
+            ReadMemory.reserveCount(exchange);
+            Count count = target.readNamed(
+                    options,
+                    () -> sources,
+                    null,
+                    (reader, asked) -> Query.count(reader, asked, query, memory),
+                    Count::instant);
+            noteUse(target, count.stats());
+            send(exchange, target, count, options.explain());
+            return;
+        }
+        List<String> named = options.addresses() ? List.of() : options.columns();
+        try (Answer answer = target.readNamed(
+                options,
+                () -> named == null
+                        ? null
+                        : Stream.concat(named.stream(), sources.stream()).toList(),
+                null,
+                (reader, asked) -> Query.rows(reader, asked, query, memory),
+                Answer::instant)) {
+            nameSnapshot(exchange, target.snapshotRead());
+            var unused = answer.hasNext();
+            noteUse(target, answer.stats());
+            reply.send(answer, true, options.explain());
+        }
+    }
+
+    private void noteUse(ReadTarget target, ReadStats stats) {
+        use.noteQuery(target.justRead(), Objects.requireNonNull(stats.indexes()));
+    }
+
+    private static void checkOptions(String read, Fields request, ReadOptions options, RowReply reply) {
+        if ((options.explain() || request.flag("count")) && reply.format() != MediaType.JSON) {
+            throw ErrorCode.INVALID.error("Invalid " + read + ": count and explain come only as JSON");
+        }
+        if (request.flag("count") && (options.columns() != null || options.after() != null || options.addresses())) {
+            throw ErrorCode.INVALID.error("Invalid " + read + ": count does not go with columns, after or addresses");
+        }
+    }
+
+    private static void send(Exchange exchange, ReadTarget target, Count count, boolean explain) throws IOException {
+        ObjectNode view = Json.object()
+                .put("instant", count.instant())
+                .put("count", count.count())
+                .putPOJO("stats", count.stats());
+        nameSnapshot(exchange, target.snapshotRead());
+        exchange.setHeader(RowReply.INSTANT_HEADER, Long.toString(count.instant()));
+        exchange.sendJson(explain ? view.putPOJO("explain", count.explain()) : view);
     }
 
     /** Lookups of one value come by the thousand, and most end with their first row. */

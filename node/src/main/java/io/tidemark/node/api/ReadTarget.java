@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,16 @@ final class ReadTarget {
             @Nullable String index,
             BiFunction<TableReader, ReadOptions, T> question,
             ToLongFunction<T> instantOf) {
+        return readNamed(options, () -> columns, index, question, instantOf);
+    }
+
+    /** The same, for a question that learns its columns as it is asked. */
+    <T> T readNamed(
+            ReadOptions options,
+            Supplier<@Nullable List<String>> columns,
+            @Nullable String index,
+            BiFunction<TableReader, ReadOptions, T> question,
+            ToLongFunction<T> instantOf) {
         boolean latest = options.at() == null && options.after() == null;
         for (int attempt = 1; attempt <= ATTEMPTS; attempt++) {
             ReadOptions asked = (attempt == 1 ? options : options.withMaxLag(Duration.ZERO)).upToSource();
@@ -91,7 +102,7 @@ final class ReadTarget {
             });
             boolean stands = false;
             try {
-                stands = stands(instantOf.applyAsLong(answer), latest, columns, index);
+                stands = stands(instantOf.applyAsLong(answer), latest, columns.get(), index);
             } finally {
                 if (!stands && answer instanceof Answer rows) {
                     rows.close();

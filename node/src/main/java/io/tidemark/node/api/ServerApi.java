@@ -46,7 +46,7 @@ public record ServerApi(
                         new IndexRoutes(server, context.scheduler()).routes(),
                         new FollowRoutes(context, server, sources).routes(),
                         new ImportRoutes(context, server, files).routes(),
-                        new ReadRoutes(server, context.scheduler()).routes(),
+                        new ReadRoutes(server, context.scheduler(), use).routes(),
                         new IcebergRoutes(
                                         new IcebergCatalog(context, server), context.scheduler(), latencies, files, use)
                                 .routes(),

@@ -39,6 +39,10 @@ public final class IndexUse {
         add(table, index, new Counts(1, 0, clock.nowMillis()));
     }
 
+    public void noteQuery(TableState table, List<String> indexes) {
+        indexes.forEach(index -> noteLookup(table, index));
+    }
+
     public void notePlan(TableState table, List<String> indexes) {
         indexes.forEach(index -> add(table, index, new Counts(0, 1, clock.nowMillis())));
     }

@@ -2,7 +2,6 @@ package io.tidemark.node.plan;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.plan.ColumnFilter;
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.format.key.TextFunction;
@@ -70,11 +69,11 @@ record IndexedFilter(List<IndexTerms> indexes) {
         return term.integer("field", 0).orElseThrow(() -> ErrorCode.INVALID.error("Missing field 'field'"));
     }
 
-    private Optional<Column> termOf(Fields filter, boolean equality) {
+    private Optional<IndexTerms> termOf(Fields filter, boolean equality) {
         long id = fieldIn(filter);
         Type type = widest(Types.parse(filter.text("type")));
         List<String> functions = filter.optionalTexts("functions").orElse(List.of());
-        Column best = null;
+        IndexTerms best = null;
         int bestPlace = Integer.MAX_VALUE;
         for (IndexTerms terms : indexes) {
             for (int place = 0; place < Math.min(terms.size(), bestPlace); place++) {
@@ -83,10 +82,10 @@ record IndexedFilter(List<IndexTerms> indexes) {
                     continue;
                 }
                 if (functions.isEmpty() && !field.inList()) {
-                    return Optional.of(field);
+                    return Optional.of(IndexTerms.of(List.of(field)));
                 }
                 if (equality && joinsAllThat(terms.functions().getOrDefault(place, List.of()), functions)) {
-                    best = terms.values().get(place);
+                    best = terms.term(place);
                     bestPlace = place;
                 }
             }
@@ -104,31 +103,32 @@ record IndexedFilter(List<IndexTerms> indexes) {
         return Following.indexed(new Column(0, "", type, false)).type();
     }
 
-    private static Filter condition(String kind, Fields filter, Column term) {
+    private static Filter condition(String kind, Fields filter, IndexTerms term) {
         return switch (kind) {
             case "in" ->
-                new ColumnFilter.OneOf(
+                Filter.Comparison.oneOf(
                         term,
                         filter.array(kind).stream()
                                 .filter(value -> !value.isNull())
                                 .map(value -> valueOf(term, value))
                                 .toList());
             case "prefix" ->
-                term.type() == Type.Primitive.STRING
-                        ? new ColumnFilter.Prefix(term, filter.text(kind))
+                term.fields().getFirst().type() == Type.Primitive.STRING
+                        ? Filter.Comparison.prefix(term, filter.text(kind))
                         : Filter.EVERY_ROW;
             case "from" ->
-                new ColumnFilter.From(
+                Filter.Comparison.from(
                         term,
                         valueOf(term, filter.value(kind).orElseThrow()),
                         !filter.mentions("inclusive") || filter.flag("inclusive"));
             case "to" ->
-                new ColumnFilter.To(term, valueOf(term, filter.value(kind).orElseThrow()), filter.flag("inclusive"));
-            default -> filter.flag(kind) ? new ColumnFilter.IsNull(term) : Filter.EVERY_ROW;
+                Filter.Comparison.to(term, valueOf(term, filter.value(kind).orElseThrow()), filter.flag("inclusive"));
+            default -> filter.flag(kind) ? Filter.Comparison.isNull(term) : Filter.EVERY_ROW;
         };
     }
 
-    private static Object valueOf(Column term, JsonNode value) {
-        return Objects.requireNonNull(JsonValues.parseProbe(term.type(), value));
+    private static Object valueOf(IndexTerms term, JsonNode value) {
+        return Objects.requireNonNull(
+                JsonValues.parseProbe(term.fields().getFirst().type(), value));
     }
 }

@@ -883,6 +883,19 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Rows"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/query:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: query
+      summary: Find rows by a filter, through whichever indexes suit it
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Query"}
+      responses:
+        "200": {$ref: "#/components/responses/Rows"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/columns:
     get:
       operationId: getFileColumns
@@ -1296,7 +1309,9 @@ components:
         in: {type: array, items: {}}
         prefix: {}
         from: {description: Inclusive}
+        above: {description: "In place of from, and exclusive"}
         to: {description: Exclusive}
+        through: {description: "In place of to, and inclusive"}
         is_null: {type: boolean, const: true}
         at: {$ref: "#/components/schemas/Long"}
         at_time: {type: string, format: date-time}
@@ -1310,8 +1325,58 @@ components:
         count: {type: boolean}
         addresses: {type: boolean}
         explain: {type: boolean}
+    Filter:
+      description: One of and, or and not, or a column with one of a lookup's conditions. Nulls are treated as in SQL.
+      type: object
+      additionalProperties: false
+      properties:
+        and: {type: array, items: {$ref: "#/components/schemas/Filter"}}
+        or: {type: array, items: {$ref: "#/components/schemas/Filter"}}
+        not: {$ref: "#/components/schemas/Filter"}
+        column: {type: string, description: Any term that an index takes}
+        equals: {}
+        in: {type: array, items: {}}
+        prefix: {}
+        from: {description: Inclusive}
+        above: {description: "In place of from, and exclusive"}
+        to: {description: Exclusive}
+        through: {description: "In place of to, and inclusive"}
+        is_null: {type: boolean, const: true}
+    Query:
+      type: object
+      additionalProperties: false
+      properties:
+        where: {$ref: "#/components/schemas/Filter"}
+        order_by:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [column]
+            properties:
+              column: {type: string}
+              descending: {type: boolean}
+        limit_by:
+          description: Keeps the first rows for each value of the columns
+          type: object
+          additionalProperties: false
+          required: [columns, limit]
+          properties:
+            columns: {$ref: "#/components/schemas/Texts"}
+            limit: {$ref: "#/components/schemas/Long"}
+        scan: {type: boolean, description: Allows a query that no index narrows}
+        at: {$ref: "#/components/schemas/Long"}
+        at_time: {type: string, format: date-time}
+        snapshot_id: {type: [integer, string], format: int64, description: For a followed table}
+        max_lag_ms: {type: integer, format: int64, minimum: 0, description: The read may lack the commits of this last while}
+        columns: {$ref: "#/components/schemas/Texts"}
+        limit: {$ref: "#/components/schemas/Long"}
+        after: {type: string, description: The next of an earlier reply}
+        count: {type: boolean}
+        addresses: {type: boolean}
+        explain: {type: boolean}
     Rows:
-      description: A lookup that counts has count in place of columns and rows.
+      description: A read that counts has count in place of columns and rows.
       type: object
       additionalProperties: false
       required: [instant, stats]
@@ -1330,6 +1395,7 @@ components:
             index_reads: {$ref: "#/components/schemas/Long"}
             data_reads: {$ref: "#/components/schemas/Long"}
             files_scanned: {$ref: "#/components/schemas/Long"}
+            indexes: {$ref: "#/components/schemas/Texts"}
     Stats:
       type: object
       additionalProperties: false

@@ -12,6 +12,7 @@ import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.DeleteWhere;
 import io.tidemark.engine.command.SequencerRequest;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Count;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
@@ -24,6 +25,7 @@ import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.model.Cargo;
 import io.tidemark.simulation.model.Cells;
+import io.tidemark.simulation.model.ModelQuery;
 import io.tidemark.simulation.model.Question;
 import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.model.Write;
@@ -245,22 +247,12 @@ public final class Client {
      */
     public Reply read(@Nullable Question question, ReadOptions options, Duration dawdling) {
         long floor = oracle.acknowledged();
-        Reply page = readPage(question, options, dawdling);
-        long instant = page.instant();
-        List<List<@Nullable Object>> rows = new ArrayList<>(page.rows());
-        while (page.nextPage().isPresent()) {
-            cluster.world().reach(RarePath.READ_IN_PAGES);
-            page = readPage(question, options.withAfter(page.nextPage().get()), dawdling);
-            rows.addAll(page.rows());
-        }
-        if (options.at() instanceof Long at) {
-            Violation.unless(at == instant, () -> "A read of instant " + at + " answered for " + instant);
-        } else {
-            checkFresh(floor, instant);
-        }
-        Reply whole = new Reply(instant, rows, page.stats(), Optional.empty());
+        Reply whole = readPages(
+                (reader, asked) -> question == null ? reader.scan(asked) : question.ask(reader, asked),
+                options,
+                dawdling);
         if (question == null) {
-            oracle.model().check("a scan", instant, row -> true, rows);
+            oracle.model().check("a scan", whole.instant(), row -> true, whole.rows());
         } else {
             Violation.unless(
                     oracle.anyStateSince(
@@ -272,6 +264,39 @@ public final class Client {
             question.check(oracle.model(), whole);
         }
         return whole;
+    }
+
+    public Reply query(ModelQuery query, ReadOptions options, Duration dawdling) {
+        Reply whole = readPages(query::ask, options, dawdling);
+        query.check(oracle.model(), whole);
+        return whole;
+    }
+
+    public void count(ModelQuery query, ReadOptions options) {
+        long floor = oracle.acknowledged();
+        Count count = ask("count", (server, _) -> query.count(readerOn(server), options));
+        if (options.at() == null) {
+            checkFresh(floor, count.instant());
+        }
+        query.check(oracle.model(), count);
+    }
+
+    private Reply readPages(BiFunction<TableReader, ReadOptions, Answer> read, ReadOptions options, Duration dawdling) {
+        long floor = oracle.acknowledged();
+        Reply page = readPage(read, options, dawdling);
+        long instant = page.instant();
+        List<List<@Nullable Object>> rows = new ArrayList<>(page.rows());
+        while (page.nextPage().isPresent()) {
+            cluster.world().reach(RarePath.READ_IN_PAGES);
+            page = readPage(read, options.withAfter(page.nextPage().get()), dawdling);
+            rows.addAll(page.rows());
+        }
+        if (options.at() instanceof Long at) {
+            Violation.unless(at == instant, () -> "A read of instant " + at + " answered for " + instant);
+        } else {
+            checkFresh(floor, instant);
+        }
+        return new Reply(instant, rows, page.stats(), Optional.empty());
     }
 
     /** A count needs no values, so it has its own ways of telling which rows are live. */
@@ -311,10 +336,9 @@ public final class Client {
         }
     }
 
-    private Reply readPage(@Nullable Question question, ReadOptions options, Duration dawdling) {
+    private Reply readPage(BiFunction<TableReader, ReadOptions, Answer> read, ReadOptions options, Duration dawdling) {
         return ask("read", (server, host) -> {
-            TableReader reader = readerOn(server);
-            return Reply.drain(question == null ? reader.scan(options) : question.ask(reader, options), () -> {
+            return Reply.drain(read.apply(readerOn(server), options), () -> {
                 if (dawdling.isPositive()) {
                     host.sleep(dawdling);
                 }

@@ -7,6 +7,7 @@ import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.model.ModelQuery;
 import io.tidemark.simulation.model.Question;
 import io.tidemark.simulation.model.RandomInstant;
 import io.tidemark.simulation.model.Reply;
@@ -18,11 +19,12 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** An analyst: scans, lookups and verification, at any instant, in pages, and sometimes slowly. */
+/** An analyst: scans, lookups, queries and verification, at any instant, in pages, and sometimes slowly. */
 final class Reader {
     private static final Pattern EXPIRED_INSTANT = Pattern.compile("Instant ([0-9]+) has expired");
 
@@ -53,6 +55,9 @@ final class Reader {
                 options = ReadOptions.LATEST;
                 client.verify(index.name());
                 world.reach(RarePath.INDEX_VERIFIED);
+            } else if (dice.chance(0.3)) {
+                index = null;
+                query(state, options);
             } else if (index != null && index.spec().layout() == Layout.SORTED && dice.chance(0.3)) {
                 count(Question.random(dice, oracle.model(), state.schema(), index), options);
             } else {
@@ -88,6 +93,19 @@ final class Reader {
                 throw e;
             }
         }
+    }
+
+    private void query(TableState state, ReadOptions options) {
+        ModelQuery query = ModelQuery.random(dice, oracle.model(), state);
+        if (dice.chance(0.2)) {
+            client.count(query, options);
+            return;
+        }
+        Reply reply = client.query(
+                query,
+                dice.nextBoolean() ? options.withLimit(dice.between(3, 20)) : options,
+                dice.chance(0.2) ? dice.millis(20, 3000) : Duration.ZERO);
+        world.reachIf(Objects.requireNonNull(reply.stats().indexes()).size() > 1, RarePath.QUERY_OF_SEVERAL_INDEXES);
     }
 
     private void count(Question question, ReadOptions options) {

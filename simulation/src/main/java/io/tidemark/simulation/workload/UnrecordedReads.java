@@ -1,12 +1,14 @@
 package io.tidemark.simulation.workload;
 
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.LatestRead;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.model.ModelQuery;
 import io.tidemark.simulation.model.Question;
 import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.model.TableModel;
@@ -24,6 +26,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** An analyst whose reads do not wait for the follower. The instant that such a read names must never give other rows. */
@@ -31,6 +35,8 @@ final class UnrecordedReads {
     private static final Duration FOLLOWER_SEES_NOTHING_FOR = Duration.ofSeconds(3);
 
     private record Page(Reply reply, long snapshot) {}
+
+    private record Asked(BiFunction<TableReader, ReadOptions, Answer> read, BiConsumer<TableModel, Reply> check) {}
 
     private final Cluster cluster;
     private final Client client;
@@ -70,7 +76,7 @@ final class UnrecordedReads {
         List<Index> ready =
                 state.indexes().values().stream().filter(Index::ready).toList();
         Index index = ready.isEmpty() || dice.chance(0.2) ? null : dice.oneOf(ready);
-        Question question = index == null ? null : Question.random(dice, oracle.model(), state.schema(), index);
+        Asked question = randomQuestion(state, index);
         Duration maxLag = Duration.ofMillis(dice.among(0, 0, 0, 300, 2_000));
         int oldest = source.placeInHistory(
                 maxLag.isZero() ? maxLag : maxLag.plus(cluster.faults().uncountedTime()));
@@ -97,11 +103,24 @@ final class UnrecordedReads {
         }
     }
 
-    private Page ask(@Nullable Question question, ReadOptions options) {
+    private Asked randomQuestion(TableState state, @Nullable Index index) {
+        if (index == null) {
+            return new Asked(
+                    TableReader::scan,
+                    (model, reply) -> model.check("a scan", reply.instant(), _ -> true, reply.rows()));
+        }
+        if (dice.chance(0.3)) {
+            ModelQuery query = ModelQuery.random(dice, oracle.model(), state);
+            return new Asked(query::ask, query::check);
+        }
+        Question question = Question.random(dice, oracle.model(), state.schema(), index);
+        return new Asked(question::ask, question::check);
+    }
+
+    private Page ask(Asked question, ReadOptions options) {
         return client.ask("read with no follower", (server, _) -> {
             TableReader reader = server.reader(Cluster.TABLE);
-            Reply reply =
-                    Reply.drain(question == null ? reader.scan(options) : question.ask(reader, options), () -> {});
+            Reply reply = Reply.drain(question.read().apply(reader, options), () -> {});
             try {
                 return new Page(
                         reply,
@@ -112,7 +131,7 @@ final class UnrecordedReads {
         });
     }
 
-    private void checkWithLaterPages(@Nullable Question question, ReadOptions options, Page first, long snapshot) {
+    private void checkWithLaterPages(Asked question, ReadOptions options, Page first, long snapshot) {
         long instant = first.reply.instant();
         List<List<@Nullable Object>> rows = new ArrayList<>();
         for (Page page = first; page != null; ) {
@@ -127,11 +146,7 @@ final class UnrecordedReads {
                     .orElse(null);
         }
         TableModel model = oracle.model().with(instant, snapshot, source.rowsOf(snapshot));
-        if (question == null) {
-            model.check("a scan", instant, _ -> true, rows);
-        } else {
-            question.check(model, new Reply(instant, rows, first.reply.stats(), Optional.empty()));
-        }
+        question.check().accept(model, new Reply(instant, rows, first.reply.stats(), Optional.empty()));
     }
 
     private boolean isTrue(TidemarkException error, long floor, @Nullable Index index, @Nullable Page first) {

@@ -1,0 +1,107 @@
+package io.tidemark.cli.read;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.format.schema.Values;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.parser.CCJSqlParser;
+import net.sf.jsqlparser.parser.CCJSqlParserConstants;
+import net.sf.jsqlparser.parser.ParseException;
+import net.sf.jsqlparser.parser.StringProvider;
+import net.sf.jsqlparser.parser.Token;
+import net.sf.jsqlparser.parser.TokenMgrException;
+
+/** Parses a filter's SQL in bounded time, and says where it is at fault. */
+final class SqlText {
+    /** Stands for {@code []}, which SQL lacks. It is as long, and may be part of a name. */
+    static final String ELEMENTS = "#$";
+
+    /** The parser's time grows steeply with it. */
+    private static final int MOST_DEPTH = 16;
+
+    private static final int MOST_CHARACTERS = 1 << 20;
+    private static final int MOST_WORDS_THAT_JOIN = 2048;
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+    private static final Pattern MARKS =
+            Pattern.compile("'[^']*+'|\"[^\"]*+\"|`[^`]*+`|\\[\\]|[()\\[\\]]|(?i:\\b(?:and|or|not)\\b)");
+
+    private SqlText() {}
+
+    static Expression parse(String sql) {
+        if (sql.isBlank()) {
+            throw ErrorCode.INVALID.error("Invalid filter: it is empty. For all rows, leave it out.");
+        }
+        CCJSqlParser parser = new CCJSqlParser(new StringProvider(prepared(sql))).withAllowComplexParsing(false);
+        CompletableFuture<Void> timer = CompletableFuture.runAsync(
+                () -> parser.interrupted = true,
+                CompletableFuture.delayedExecutor(PATIENCE.toMillis(), TimeUnit.MILLISECONDS));
+        try {
+            Expression filter = parser.Expression();
+            if (parser.getToken(1).kind != CCJSqlParserConstants.EOF) {
+                throw unexpected(parser.getToken(1));
+            }
+            return filter;
+        } catch (ParseException e) {
+            if (parser.interrupted) {
+                throw tooLarge("such nesting");
+            }
+            throw unexpected(e.currentToken == null ? parser.getToken(1) : e.currentToken.next);
+        } catch (TokenMgrException e) {
+            throw ErrorCode.INVALID.error("Invalid filter after " + placeOf(parser.token)
+                    + ": a quote is not closed, or a character is not SQL");
+        } catch (StackOverflowError e) {
+            throw tooLarge("such nesting");
+        } catch (IllegalArgumentException | IndexOutOfBoundsException | NullPointerException | ClassCastException e) {
+            throw unexpected(parser.token);
+        } finally {
+            timer.cancel(false);
+        }
+    }
+
+    static String placeOf(Token token) {
+        return (token.beginLine > 1 ? "line " + token.beginLine + ", " : "") + "character "
+                + Math.max(1, token.beginColumn);
+    }
+
+    private static String prepared(String sql) {
+        if (sql.length() > MOST_CHARACTERS) {
+            throw tooLarge("more than " + MOST_CHARACTERS + " characters");
+        }
+        StringBuilder prepared = new StringBuilder(sql);
+        int depth = 0;
+        int joins = 0;
+        for (Matcher mark = MARKS.matcher(sql); mark.find(); ) {
+            switch (mark.group()) {
+                case "[]" -> prepared.replace(mark.start(), mark.end(), ELEMENTS);
+                case "(", "[" -> depth++;
+                case ")", "]" -> depth--;
+                default -> joins += Character.isLetter(sql.charAt(mark.start())) ? 1 : 0;
+            }
+            if (depth > MOST_DEPTH) {
+                throw tooLarge("more than " + MOST_DEPTH + " levels of brackets");
+            }
+            if (joins > MOST_WORDS_THAT_JOIN) {
+                throw tooLarge("more than " + MOST_WORDS_THAT_JOIN + " of AND, OR and NOT. Use IN.");
+            }
+        }
+        return prepared.toString();
+    }
+
+    private static TidemarkException unexpected(Token token) {
+        return ErrorCode.INVALID.error(
+                token.kind == CCJSqlParserConstants.EOF
+                        ? "Invalid filter: it ends too early, at " + placeOf(token)
+                        : "Invalid filter at " + placeOf(token) + ": cannot go on with "
+                                + Values.abbreviate(token.image)
+                                + ". Text goes in single quotes, and a name that is a word of SQL in double quotes.");
+    }
+
+    private static TidemarkException tooLarge(String what) {
+        return ErrorCode.TOO_LARGE.error("Cannot take a filter with " + what);
+    }
+}

@@ -1,0 +1,24 @@
+package io.tidemark.engine.lookup;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Addresses that indexes give with no fetch of a row. Dead rows have some too, as do those that only share a hash. */
+public sealed interface IndexSearch permits Probe, IndexSearch.Intersection, IndexSearch.Union {
+    Stream<Probe> probes();
+
+    /** Only the first part's addresses are held, so it should have the fewest. */
+    record Intersection(List<IndexSearch> parts) implements IndexSearch {
+        @Override
+        public Stream<Probe> probes() {
+            return parts.stream().flatMap(IndexSearch::probes);
+        }
+    }
+
+    record Union(List<IndexSearch> parts) implements IndexSearch {
+        @Override
+        public Stream<Probe> probes() {
+            return parts.stream().flatMap(IndexSearch::probes);
+        }
+    }
+}

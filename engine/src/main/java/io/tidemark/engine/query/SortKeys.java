@@ -1,0 +1,61 @@
+package io.tidemark.engine.query;
+
+import io.tidemark.engine.lookup.Row;
+import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.key.TextFunction;
+import io.tidemark.format.key.TextMapper;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gives rows keys whose unsigned bytes are in the wanted order. No key begins with another, so more may follow. For one thread. */
+final class SortKeys {
+    private record Part(int position, Type type, @Nullable TextMapper functions, boolean descending) {}
+
+    private final List<Part> parts;
+    private final KeyBuffer buffer = new KeyBuffer();
+
+    SortKeys(List<Query.Order> order, List<Column> columns) {
+        this.parts = order.stream()
+                .map(one -> {
+                    Column field = one.term().fields().getFirst();
+                    List<TextFunction> functions = one.term().functions().get(0);
+                    return new Part(
+                            columns.indexOf(field),
+                            field.type(),
+                            functions == null ? null : new TextMapper(functions),
+                            one.descending());
+                })
+                .toList();
+    }
+
+    byte[] of(Row row) {
+        buffer.clear();
+        for (Part part : parts) {
+            Object value = row.values()[part.position()];
+            int start = buffer.sizeInBytes();
+            buffer.put(
+                    part.type(),
+                    value == null || part.functions() == null
+                            ? value
+                            : part.functions().apply(value),
+                    false);
+            if (part.descending()) {
+                byte[] bytes = buffer.batch().bytes();
+                for (int i = start; i < buffer.sizeInBytes(); i++) {
+                    bytes[i] = (byte) ~bytes[i];
+                }
+            }
+        }
+        return Arrays.copyOf(buffer.batch().bytes(), buffer.sizeInBytes());
+    }
+
+    /** By key, and then by address. */
+    Comparator<Row> comparator() {
+        return Comparator.<Row, byte[]>comparing(this::of, Arrays::compareUnsigned)
+                .thenComparingLong(Row::address);
+    }
+}
