@@ -1,5 +1,7 @@
 package io.tidemark.engine.query;
 
+import java.nio.file.Path;
+
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.TidemarkException;

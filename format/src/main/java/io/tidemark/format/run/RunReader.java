@@ -1,5 +1,7 @@
 package io.tidemark.format.run;
 
+import io.tidemark.format.parquet.footer.Chunk;
+
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ObjectPool;
 import io.tidemark.core.ReadCache;

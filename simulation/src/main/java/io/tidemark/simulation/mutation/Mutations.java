@@ -288,6 +288,7 @@ final class Mutations {
                     UnrecordedMutations.ALL,
                     PlanMutations.ALL,
                     TermMutations.ALL,
+QueryMutations.ALL,
                     WipeMutations.ALL,
                     EntryMutations.ALL,
                     LossMutations.ALL,
