@@ -1,13 +1,14 @@
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Literal, Self
 from urllib.parse import quote
 
+from ._backup import back_up
 from ._changes import create_indexes
 from ._filter import Filter
 from ._index import Index
 from ._query import Order, Query, query_fields
 from ._servers import Servers
-from ._types import IndexDefinition, TableInfo
+from ._types import BackupOutcome, BackupProgress, IndexDefinition, TableInfo
 
 
 class Table:
@@ -91,6 +92,10 @@ class Client:
 
     def table_names(self) -> list[str]:
         return list(self._servers.read("/v1/tables")["tables"])
+
+    def backup(self, uri: str, *, on_progress: Callable[[BackupProgress], object] | None = None) -> BackupOutcome:
+        """Copies the running cluster into an allowed folder or bucket. A later call copies only what is new."""
+        return back_up(self._servers, uri, on_progress)
 
     def close(self) -> None:
         self._servers.close()

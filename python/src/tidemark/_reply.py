@@ -1,4 +1,5 @@
 import json
+from collections.abc import Iterator
 from typing import Any
 
 import urllib3
@@ -26,6 +27,13 @@ class Reply:
 
     def json(self) -> Any:
         return json.loads(b"".join(iter(lambda: self.read(1 << 20), b"")))
+
+    def lines(self) -> Iterator[bytes]:
+        """Each whole line, as soon as it has come."""
+        pending, self._start = self._start, b""
+        while piece := self._response.read1(1 << 16):
+            *whole, pending = (pending + piece).split(b"\n")
+            yield from whole
 
     def has_proven_end(self) -> bool:
         return "Content-Length" in self.headers or self._response.chunked

@@ -18,7 +18,7 @@ CONNECT_SECONDS = 3.0
 KEPT_CONNECTIONS = 32
 
 
-class _TryAgain(Exception):
+class TryAgain(Exception):
     pass
 
 
@@ -72,7 +72,7 @@ class Servers:
 
     def retry(self, attempt: Callable[[Server], T]) -> T:
         retrying = tenacity.Retrying(
-            retry=tenacity.retry_if_exception_type(_TryAgain),
+            retry=tenacity.retry_if_exception_type(TryAgain),
             stop=tenacity.stop_after_delay(self._patience) & tenacity.stop_after_attempt(len(self._servers)),
             wait=tenacity.wait_random_exponential(multiplier=0.01, max=0.5),
             reraise=True,
@@ -80,7 +80,7 @@ class Servers:
         try:
             result: T = retrying(self._try_once, attempt)
             return result
-        except _TryAgain as failure:
+        except TryAgain as failure:
             raise TidemarkError("unavailable", str(failure)) from failure.__cause__
 
     def read(self, path: str, body: object = None) -> Any:
@@ -94,11 +94,11 @@ class Servers:
         server = self._servers[position]
         try:
             return attempt(server)
-        except (_TryAgain, HTTPError, json.JSONDecodeError, UnicodeDecodeError) as failure:
+        except (TryAgain, HTTPError, json.JSONDecodeError, UnicodeDecodeError) as failure:
             if any(isinstance(cause, ssl.SSLCertVerificationError) for cause in failure.args):
                 raise TidemarkError("unauthorized", f"Cannot trust {server.url}: {failure}") from failure
             self._current = (position + 1) % len(self._servers)
-            raise _TryAgain(f"{server.url}: {failure}") from failure
+            raise TryAgain(f"{server.url}: {failure}") from failure
 
 
 def _error_in(reply: Reply) -> Exception:
@@ -110,5 +110,5 @@ def _error_in(reply: Reply) -> Exception:
         message = f"The reply has HTTP status {reply.status}. Check that it is from a Tidemark server."
     # A proxy's own error says nothing of what the server did.
     if code == "unavailable" or reply.status in (429, 502, 503, 504):
-        return _TryAgain(message)
+        return TryAgain(message)
     return TidemarkError(code, message)

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from datetime import datetime
-from typing import Literal, TypedDict
+from typing import Literal, NotRequired, TypedDict
 
 
 class Version(TypedDict, total=False):
@@ -63,3 +63,36 @@ class TableInfo(TypedDict):
     instant: int
     oldest_instant: int
     indexes: list[IndexStatus]
+
+
+class OutsideFiles(TypedDict):
+    """Imported or followed files, which a backup does not hold. `list` is the URI of a text that names them."""
+
+    files: int
+    bytes: int
+    folder: str
+    list: str
+
+
+class HeldTable(TypedDict):
+    name: str
+    instant: int
+    bytes: int
+    outside: NotRequired[OutsideFiles]
+
+
+class BackupOutcome(TypedDict):
+    uri: str
+    tables: list[HeldTable]
+    copied_objects: int
+    copied_bytes: int
+    removed_objects: int
+
+
+class BackupProgress(TypedDict):
+    tables: int
+    tables_begun: int
+    tables_done: int
+    copied_objects: int
+    copied_bytes: int
+    bytes_to_copy: int

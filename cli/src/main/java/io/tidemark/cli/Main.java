@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import io.tidemark.bench.BenchCommand;
 import io.tidemark.bench.DemoCommand;
+import io.tidemark.cli.cluster.BackupCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
 import io.tidemark.cli.cluster.InitCommand;
 import io.tidemark.cli.cluster.RestoredCommand;
@@ -63,6 +64,7 @@ public final class Main implements Terminal.Owner {
             CleanCommand.class,
             UnerasedCommand.class,
             RepairCommand.class,
+            BackupCommand.class,
             RestoredCommand.class,
             BenchCommand.class,
             CommandLine.HelpCommand.class);

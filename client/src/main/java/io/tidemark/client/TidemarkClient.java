@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Json;
+import io.tidemark.client.http.LongCall;
 import io.tidemark.client.http.Servers;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
@@ -204,6 +205,25 @@ public final class TidemarkClient implements AutoCloseable {
         JsonNode reply = get("/v1/follows/" + Call.escape(name));
         return new FollowProgress(
                 reply.path("taken_files").asLong(), reply.path("expected_files").asLong());
+    }
+
+    /**
+     * Copies the running cluster, and returns when the copy has every commit that was acknowledged before this call. It
+     * goes on through another server if one fails. Interrupting the thread stops it, and a later call goes on from there.
+     *
+     * @param uri a folder or bucket in a place that the nodes allow, which is empty or has this cluster's backup
+     */
+    public BackupOutcome backUp(String uri, Consumer<BackupOutcome.Progress> onProgress) {
+        LongCall call = new LongCall(servers, Call.post("/v1/backups", Map.of("uri", uri)), json -> {
+            BackupOutcome.Progress progress = Json.as(BackupOutcome.Progress.class, json);
+            onProgress.accept(progress);
+            return progress.copiedObjects() > 0;
+        });
+        return Json.as(BackupOutcome.class, call.result());
+    }
+
+    public BackupOutcome backUp(String uri) {
+        return backUp(uri, progress -> {});
     }
 
     /** A handle; no request is made. */

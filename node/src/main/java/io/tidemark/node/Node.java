@@ -41,6 +41,7 @@ import io.tidemark.node.roster.Heartbeats;
 import io.tidemark.node.roster.NodeHeader;
 import io.tidemark.node.roster.OlderServers;
 import io.tidemark.node.roster.Roster;
+import io.tidemark.store.BackupPlace;
 import io.tidemark.store.ClusterStore;
 import io.tidemark.store.Era;
 import io.tidemark.store.Eras;
@@ -174,6 +175,7 @@ public final class Node implements AutoCloseable {
             stops.push(opened::close);
             return opened;
         });
+        storeWait.until(() -> BackupPlace.refuseToRunOn(cluster));
         storeWait.until(() -> cluster.acquire(() -> options.role.serves()
                 ? new Eras(cluster, scheduler).recollectionIn(options.notesDir())
                 : Recollection.NOT_KEPT));

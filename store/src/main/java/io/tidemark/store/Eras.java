@@ -142,6 +142,11 @@ public final class Eras {
         }
     }
 
+    /** Empty if no server has joined. */
+    String currentId() {
+        return latest().entry().map(entry -> entry.era().id()).orElse("");
+    }
+
     /** For a server that stops. */
     public void leave() {
         renewIf(entry -> true);

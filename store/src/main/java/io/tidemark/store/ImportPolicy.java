@@ -58,14 +58,30 @@ public final class ImportPolicy {
      * which ends in a slash for a folder, or throws {@code invalid}.
      */
     public String check(String uri) {
-        String location =
-                spelling(Locations.withPlainScheme(uri)).filter(this::isAllowed).orElseThrow(() -> outside(uri));
+        String location = spelling(Locations.withPlainScheme(uri))
+                .filter(this::isAllowed)
+                .orElseThrow(() -> outside("import", uri));
         if (isOwn(location)) {
             throw ErrorCode.INVALID.error(
                     "Cannot import " + uri + ": it is in a folder that Tidemark writes and cleans");
         }
         veto.accept(location);
         return location;
+    }
+
+    /** As {@link #check}, for the folder that a backup is to be written into. */
+    public String checkForBackup(String uri) {
+        String location = canonical(Locations.withPlainScheme(uri))
+                .filter(this::isAllowed)
+                .orElseThrow(() -> outside("back up into", uri));
+        if (isOwn(location)) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot back up into " + uri + ": it is in a folder that Tidemark writes and cleans");
+        }
+        if (Locations.isFileUri(location) && !location.endsWith("/") && Files.exists(Locations.pathOf(location))) {
+            throw ErrorCode.INVALID.error("Cannot back up into " + uri + ": it is a file. Give an empty folder.");
+        }
+        return Locations.asFolder(location);
     }
 
     /** Whether this is what {@link #check} returns for some file. */
@@ -115,8 +131,8 @@ public final class ImportPolicy {
     }
 
     /** One message for all that is not allowed, so that it tells nothing about what exists elsewhere. */
-    private TidemarkException outside(String uri) {
-        return ErrorCode.INVALID.error("Cannot import " + uri + ": it is not inside an allowed place " + allowed
+    private TidemarkException outside(String action, String uri) {
+        return ErrorCode.INVALID.error("Cannot " + action + " " + uri + ": it is not inside an allowed place " + allowed
                 + ". Start the cluster with --allow to add one.");
     }
 

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class LayoutDescriptor {
     static final String FOLDER = "layout/";
     static final String CLAIM = WatchedStore.CLAIM;
-    private static final String DESCRIPTOR = FOLDER + "descriptor";
+    static final String DESCRIPTOR = FOLDER + "descriptor";
     private static final Envelope CLAIM_FORMAT = new Envelope("TMCL", 1);
     private static final Envelope DESCRIPTOR_FORMAT = new Envelope("TMLY", 1);
     private static final Envelope WITH_UPLOADS_FORMAT = new Envelope("TMLY", 2);
@@ -115,6 +115,7 @@ final class LayoutDescriptor {
     /** A claim alone is a first start that was cut short. The second look is for a node that started just now. */
     private static void requireUnused(StoreConfig wanted, Function<URI, ObjectStore> stores) {
         ObjectStore main = stores.apply(wanted.main());
+        BackupPlace.refuseIfUnfinished(main);
         boolean claimed = load(main, CLAIM, CLAIM_FORMAT).isPresent();
         boolean used = (claimed ? wanted.addresses() : List.of(wanted.main()))
                 .stream()
@@ -217,6 +218,11 @@ final class LayoutDescriptor {
 
     private static byte[] seal(String claim) {
         return CLAIM_FORMAT.seal(claim.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** It names no store at all. */
+    static byte[] ofASingleStore() {
+        return encode(StoreConfig.of(URI.create("file:///")));
     }
 
     private static byte[] encode(StoreConfig config) {

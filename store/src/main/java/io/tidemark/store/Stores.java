@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Opens a cluster's stores from their addresses. */
 public final class Stores {
@@ -97,6 +98,25 @@ public final class Stores {
     public static ClusterStore joined(StoreConfig layout, Function<URI, ObjectStore> stores, Scheduler scheduler) {
         return new ClusterStore(
                 layout, stores, address -> LayoutDescriptor.checkClaim(layout, stores, address), scheduler);
+    }
+
+    /** An allowed place, at the endpoint that its files would be imported from, and encrypted as the cluster's store is there. */
+    public static ObjectStore openBeside(StoreConfig layout, String folder) {
+        if (!Locations.isS3Uri(folder)) {
+            return new FolderStore(Locations.pathOf(folder));
+        }
+        S3Address place = S3Address.parse(folder);
+        return new S3Store(Stream.concat(
+                        layout.addresses().stream()
+                                .filter(store -> Locations.bucketOf(Locations.withoutOptions(store.toString()))
+                                        .equals(place.bucket())),
+                        Stream.of(layout.main()))
+                .map(URI::toString)
+                .filter(Locations::isS3Uri)
+                .findFirst()
+                .map(S3Address::parse)
+                .map(store -> new S3Address(place.bucket(), place.key(), store.endpoint(), store.encryption()))
+                .orElse(place));
     }
 
     /** One folder or bucket as it is, with no layout: for putting files where a cluster will import them. */

@@ -197,7 +197,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         return list.endsWith(ONLY_VERSIONS);
     }
 
-    static String witnessFolder(TablePaths paths) {
+    public static String witnessFolder(TablePaths paths) {
         return Witness.folderOf("@released/" + paths.tableId());
     }
 

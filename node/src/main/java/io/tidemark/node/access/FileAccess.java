@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,9 @@ public record FileAccess(Storage context, Server server, ImportPolicy allowed) {
     private static final int MOST_HIDDEN_TABLES = 256;
 
     private static final int PARALLEL_LOADS = 16;
+
+    /** A backup lies in an allowed place, and has the files of all tables. */
+    private static final Pattern IN_A_BACKUP = Pattern.compile("/(tables|incoming)/+[0-9a-f]{32}(/|$)");
 
     /** For one request. It costs nothing until a file is named. */
     public ImportPolicy of(Principal caller) {
@@ -48,7 +52,7 @@ public record FileAccess(Storage context, Server server, ImportPolicy allowed) {
 
         @Override
         public void accept(String location) {
-            if (!passed.contains(location) && isOwned(location)) {
+            if (!passed.contains(location) && (IN_A_BACKUP.matcher(location).find() || isOwned(location))) {
                 throw ErrorCode.FORBIDDEN.error("The request names a file of a table that the token of '"
                         + caller.name() + "' does not hold for");
             }

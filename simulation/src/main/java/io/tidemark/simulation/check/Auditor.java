@@ -119,6 +119,11 @@ final class Auditor implements TableSource {
         }
     }
 
+    void auditLatestOf(TableState other) {
+        state = other;
+        audit(other.instant());
+    }
+
     /** Checks each retained instant at which the rows or the files changed. */
     void auditEverything() {
         audit(state.horizon());

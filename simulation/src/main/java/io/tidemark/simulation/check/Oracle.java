@@ -14,12 +14,15 @@ import io.tidemark.simulation.model.TableModel;
 import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.world.Faults;
+import io.tidemark.simulation.world.InlineScheduler;
 import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.StoreWatcher;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.simulation.world.World;
+import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.Committed;
@@ -309,6 +312,31 @@ public final class Oracle implements StoreWatcher {
         if (!state().header().dropped()) {
             auditor.auditEverything();
         }
+    }
+
+    /** Reads a state from a store that has only copies of the table's own objects. */
+    void auditCopy(ObjectStore copies, TableState copied) {
+        // A source may have expired its files since.
+        if (!copied.header().dropped() && copied.following() == null) {
+            ObjectStore withLake = new ForwardingStore(copies) {
+                @Override
+                protected ObjectStore holder(String location) {
+                    return Locations.isUri(location) ? objects : copies;
+                }
+            };
+            new Auditor(world, withLake, new ReadCache(new InlineScheduler(world), Long.MAX_VALUE), model, this::isLost)
+                    .auditLatestOf(copied);
+        }
+    }
+
+    boolean isLost(String location) {
+        return sabotaged.contains(location) || faults.harms(location);
+    }
+
+    boolean wasCleanedUp(String location) {
+        return objects.stat(location).isEmpty()
+                && !isLost(location)
+                && !NeededObjects.of(state()).contains(location);
     }
 
     /** The table's objects that its latest state has no use for. One note of ages is enough. */

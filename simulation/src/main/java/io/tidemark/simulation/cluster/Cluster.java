@@ -20,6 +20,7 @@ import io.tidemark.simulation.world.Faults;
 import io.tidemark.simulation.world.Network;
 import io.tidemark.simulation.world.RemoteStore;
 import io.tidemark.simulation.world.SimulatedProcess;
+import io.tidemark.simulation.world.StoreWatcher;
 import io.tidemark.simulation.world.World;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
@@ -200,6 +201,11 @@ public final class Cluster {
     ObjectStore storeOf(SimulatedProcess process) {
         ObjectStore remote = new RemoteStore(world, faults, network, objects, oracles, process);
         return stores == null ? remote : stores.seenBy(process, remote);
+    }
+
+    /** A store that is no part of the cluster, with the same faults. */
+    public ObjectStore remote(ObjectStore other, StoreWatcher watcher, SimulatedProcess from) {
+        return new RemoteStore(world, faults, network, other, watcher, from);
     }
 
     ObjectStore asANodeSees(ObjectStore store, Oddity oddity) {

@@ -4,6 +4,7 @@ import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.format.run.Layout;
+import io.tidemark.simulation.check.BackupCheck;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.FurtherStores;
@@ -27,6 +28,7 @@ import java.util.stream.IntStream;
 public final class RandomRun {
     private static final double SHARE_WITH_SEVERAL_STORES = 0.1;
     private static final double SHARE_WITH_LOCKED_NAMES = 0.3;
+    private static final double SHARE_WITH_BACKUPS = 0.15;
 
     private final World world;
     private final Dice dice;
@@ -144,6 +146,13 @@ public final class RandomRun {
         cluster.furtherStores()
                 .ifPresent(stores ->
                         repeat(user("storekeeper"), Duration.ofSeconds(8), new Storekeeper(cluster, stores)::step));
+        if (dice.chance(SHARE_WITH_BACKUPS)) {
+            BackupCheck place = new BackupCheck(world, cluster.oracle());
+            for (int i = dice.between(1, 2); i > 0; i--) {
+                Client archivist = user("archivist-" + i);
+                repeat(archivist, Duration.ofSeconds(4), new Archivist(cluster, archivist, place)::step);
+            }
+        }
         if (!followed) {
             temptToLose(neighbours.isEmpty());
         }

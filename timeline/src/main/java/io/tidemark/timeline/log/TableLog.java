@@ -171,6 +171,29 @@ public final class TableLog {
         return checkpoints.write(head, sliceEntries, runAll);
     }
 
+    /**
+     * For a log in a backup, which has no slots. It then begins with this head, unless it has a later one. Returns false,
+     * and deletes nothing, if it has another history's head for that slot.
+     */
+    public boolean keepAsABackup(Head head, Scheduler scheduler) {
+        if (head.byTerms() && !terms.showsOrigin()) {
+            terms.putsOfOrigin().forEach(Runnable::run);
+        }
+        witness.note(0);
+        writeCheckpoint(head, SLICE_ENTRIES, scheduler);
+        try {
+            if (!checkpoints.read(head.slot(), head.state(), scheduler).token().equals(head.token())) {
+                return false;
+            }
+        } catch (DamagedObjectException trimmedOrDamaged) {
+            if (checkpoints.latestSlot() <= head.slot()) {
+                throw trimmedOrDamaged;
+            }
+        }
+        checkpoints.forgetBefore(head.slot(), true);
+        return true;
+    }
+
     /** The newest checkpoint, or zeros. */
     public Checkpoint latestCheckpoint() {
         return checkpoints.latest();

@@ -6,6 +6,9 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.backup.Backup;
+import io.tidemark.engine.backup.BackupProgress;
+import io.tidemark.engine.backup.BackupReport;
 import io.tidemark.engine.cleanup.InstantAges;
 import io.tidemark.engine.cleanup.Unerased;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
@@ -28,6 +31,7 @@ import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.format.tail.KeptHashes;
+import io.tidemark.store.BackupPlace;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Restarts;
 import io.tidemark.timeline.change.Change;
@@ -432,6 +436,16 @@ public final class Server implements AutoCloseable {
     /** For a table whose creation was cut short before it got its name. */
     public void dropUnnamed(TableState unnamed) {
         host.lifetime().attempt("Dropping the unnamed table " + unnamed.id(), () -> maker.giveUp(unnamed));
+    }
+
+    public BackupReport backUp(BackupPlace place, BackupProgress progress) {
+        return new Backup(
+                        host.node().scheduler(),
+                        host.node().store(),
+                        id -> new BackedUpTable(host, tables, id),
+                        place,
+                        progress)
+                .run();
     }
 
     /** Why this server has stood down, if it has. */

@@ -56,7 +56,11 @@ public final class TermLog {
 
     /** Whether the origin lies in the bucket that has the cluster's claim. */
     public boolean hasOrigin() {
-        return store.health().logsAreClaimed() && list(NAMES_TO_READ).shows(Pair.ORIGIN);
+        return store.health().logsAreClaimed() && showsOrigin();
+    }
+
+    public boolean showsOrigin() {
+        return list(NAMES_TO_READ).shows(Pair.ORIGIN);
     }
 
     public boolean contains(String location) {
