@@ -18,17 +18,20 @@ from tidemark import Client, TidemarkError, above, between, descending, equals, 
 COMMAND = Path(__file__).parents[2] / "bin/tidemark"
 TOKEN = uuid.uuid4().hex
 servers = []
+allowed = []
 
 
 def setUpModule():
     folder = unittest.enterModuleContext(tempfile.TemporaryDirectory())
+    allowed.append(unittest.enterModuleContext(tempfile.TemporaryDirectory()))
     environment = os.environ | {"TIDEMARK_TOKEN": TOKEN}
 
     def cluster(*arguments):
         subprocess.run([COMMAND, "cluster", *arguments, "--dir", folder], env=environment, check=True)
 
     unittest.addModuleCleanup(cluster, "down")
-    cluster("up", "--servers=3", "--workers=1", "--server-heap-mib=768", "--worker-heap-mib=768", "--slots=2")
+    heaps = ["--server-heap-mib=768", "--worker-heap-mib=768"]
+    cluster("up", "--servers=3", "--workers=1", *heaps, "--slots=2", f"--allow={allowed[0]}")
     servers.extend(n for n in json.loads(Path(folder, "cluster.json").read_text())["nodes"] if n["role"] == "server")
 
 
@@ -275,6 +278,14 @@ class ClientTest(unittest.TestCase):
         self.numbers(3)
         self.through(lose_reply(then=lambda: self.build("id"))).index("id").drop()
         self.assertEqual(self.index_names(), ["id"])
+
+    def test_a_backup_goes_on_after_a_lost_reply(self):
+        self.numbers(3)
+        proxy = self.enterContext(Proxy(servers[0]["url"], [lose_reply()]))
+        outcome = self.enterContext(Client(proxy.url, token=TOKEN)).backup(allowed[0] + "/backup")
+        self.assertIn(self.table.name, [table["name"] for table in outcome["tables"]])
+        with self.assertRaisesRegex(TidemarkError, "not inside an allowed place"):
+            self.connect().backup(allowed[0] + "-not")
 
     def test_a_late_copy_does_not_bring_back_a_dropped_index(self):
         self.numbers(3)

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -176,6 +177,23 @@ class TableAccessTest {
 
         mine.importFiles(parquet("shared/b.parquet")).ok();
         assertThat(mine.get("/rows").rows()).hasSize(1);
+    }
+
+    @Test
+    void norCanItsCopiesInABackup() throws Exception {
+        Api secrets = root.createTable("salaries", "", "n int");
+        secrets.write("n\n1\n");
+        Path backup = cluster.lake().resolve("backup");
+        root.post("/v1/backups", "{'uri': '%s'}".formatted(backup)).ok();
+
+        assertThat(send("POST", "/v1/backups", "{'uri': '%s'}".formatted(backup)))
+                .startsWith("403");
+        try (Stream<Path> copies = Files.walk(backup)) {
+            Path copy = copies.filter(file -> file.toString().endsWith(".parquet"))
+                    .findFirst()
+                    .orElseThrow();
+            ana.createTable("depot_4", "", "n int").importFiles(copy).fails(403, "forbidden");
+        }
     }
 
     @Test
