@@ -181,7 +181,7 @@ class TableAccessTest {
 
     @Test
     void norCanItsCopiesInABackup() throws Exception {
-        Api secrets = root.createTable("salaries", "", "n int");
+        Api secrets = root.createTable("wages", "", "n int");
         secrets.write("n\n1\n");
         Path backup = cluster.lake().resolve("backup");
         root.post("/v1/backups", "{'uri': '%s'}".formatted(backup)).ok();

@@ -289,6 +289,7 @@ final class Mutations {
                     PlanMutations.ALL,
                     TermMutations.ALL,
 QueryMutations.ALL,
+BackupMutations.ALL,
                     WipeMutations.ALL,
                     EntryMutations.ALL,
                     LossMutations.ALL,
