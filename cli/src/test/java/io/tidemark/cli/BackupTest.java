@@ -259,10 +259,14 @@ class BackupTest {
     }
 
     /** To copy a stopped cluster, to restore, and to try a backup. The manual has them the other way round. */
-private static List<String> runbookSteps() throws IOException { String runbook = Files.readString(Path.of("../docs/backup.md")); return Pattern.compile("```sh\n((?:umask \\d+\n)?rclone .*?)```", Pattern.DOTALL)
+    private static List<String> runbookSteps() throws IOException {
+        String runbook = Files.readString(Path.of("../docs/backup.md"));
+        return Pattern.compile("```sh\n((?:umask \\d+\n)?rclone .*?)```", Pattern.DOTALL)
                 .matcher(runbook)
                 .results()
-                .map(block -> block.group(1)).toList().reversed();
+                .map(block -> block.group(1))
+                .toList()
+                .reversed();
     }
 
     private void run(String script) throws IOException, InterruptedException {

@@ -54,7 +54,7 @@ final class Mutations {
                     new Edit(
                             "Insistence",
                             "first = first.applyToEither(scheduler.fork(request), answer -> answer);",
-                            "first = CompletableFuture.completedFuture(Optional.of(true));")),
+                            "first = CompletableFuture.completedFuture((Optional<T>) Optional.of(true));")),
             new Mutation(
                     "follower-boundary",
                     "Followers check the boundary before they trust a slot or its absence",
@@ -288,8 +288,8 @@ final class Mutations {
                     UnrecordedMutations.ALL,
                     PlanMutations.ALL,
                     TermMutations.ALL,
-QueryMutations.ALL,
-BackupMutations.ALL,
+                    QueryMutations.ALL,
+                    BackupMutations.ALL,
                     WipeMutations.ALL,
                     EntryMutations.ALL,
                     LossMutations.ALL,
