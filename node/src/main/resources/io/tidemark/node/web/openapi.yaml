@@ -940,6 +940,59 @@ paths:
                     items: {type: string}
                     description: Files that are left out as taken, though nothing shows whether they have been rewritten or given up since.
         default: {$ref: "#/components/responses/Error"}
+  /v1/backups:
+    post:
+      operationId: backUp
+      summary: Copy the running cluster into an allowed folder or bucket
+      description: >-
+        It stops when its caller goes, and a repeat goes on from there. With Accept: application/x-ndjson, a line
+        {"progress": {"tables", "tables_begun", "tables_done", "copied_objects", "copied_bytes", "bytes_to_copy"}}
+        comes twice a second, and the last line is the reply or the error.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [uri]
+              properties:
+                uri: {type: string, description: "It must be empty, or hold this cluster's backup"}
+      responses:
+        "200":
+          description: What the backup holds, and what this run has changed in it
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [uri, tables, copied_objects, copied_bytes, removed_objects]
+                properties:
+                  uri: {type: string}
+                  copied_objects: {type: integer, format: int64}
+                  copied_bytes: {type: integer, format: int64}
+                  removed_objects: {type: integer, format: int64}
+                  tables:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [name, instant, bytes]
+                      properties:
+                        name: {type: string}
+                        instant: {type: integer, format: int64}
+                        bytes: {type: integer, format: int64}
+                        outside:
+                          description: Imported or followed files, which the backup does not hold
+                          type: object
+                          additionalProperties: false
+                          required: [files, bytes, folder, list]
+                          properties:
+                            files: {type: integer, format: int64}
+                            bytes: {type: integer, format: int64}
+                            folder: {type: string, description: "The deepest that has them all, or empty"}
+                            list: {type: string, description: A text in the backup that names one on each line}
+        default: {$ref: "#/components/responses/Error"}
   /v1/calls:
     get:
       operationId: findRunningCalls
