@@ -30,6 +30,10 @@ public final class Upkeep {
 
     /** As {@link Table#clean(Duration, boolean)}. A purge says what is left. */
     public UpkeepOutcome clean(@Nullable Duration retention, boolean purge) {
+        if (purge && retention != null && table.info().follows() != null) {
+            // Nothing expires that came after the table was seen, so it must first have its source's last commits.
+            unerased(true, 0);
+        }
         ObjectNode body =
                 retention == null ? Json.object() : Json.object().put("retain_seconds", retention.toSeconds());
         return Json.as(

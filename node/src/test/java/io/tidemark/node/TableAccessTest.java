@@ -192,7 +192,7 @@ class TableAccessTest {
             Path copy = copies.filter(file -> file.toString().endsWith(".parquet"))
                     .findFirst()
                     .orElseThrow();
-            ana.createTable("depot_4", "", "n int").importFiles(copy).fails(403, "forbidden");
+            ana.createTable("depot_9", "", "n int").importFiles(copy).fails(403, "forbidden");
         }
     }
 

@@ -172,7 +172,10 @@ public record Unerased(NodeContext node, TableState state) {
         return state.files()
                 .matching(FileQuery.with(FileTrait.REMOVED).or(FileQuery.with(FileTrait.WITH_VECTOR)))
                 .filter(file -> file.source().outsideStore() == outsideStore)
-                .filter(file -> file.removed() ? ReleasedFiles.mayHoldErasedRows(state, file) : file.deadRows() > 0)
+                // A source may leave rows out of any file that it replaces.
+                .filter(file -> file.removed()
+                        ? state.following() != null || ReleasedFiles.mayHoldErasedRows(state, file)
+                        : file.deadRows() > 0)
                 .map(file -> file.removed()
                         ? holder(
                                 file.source().location(),

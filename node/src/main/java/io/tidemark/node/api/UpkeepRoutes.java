@@ -55,6 +55,9 @@ record UpkeepRoutes(NodeContext context, Server server) {
     private Object clean(Exchange exchange) {
         Fields request = exchange.fields("retain_seconds", "purge");
         Clean command = new Clean(request.integer("retain_seconds", 0).orElse(null), request.flag("purge"));
+        if (command.purge()) {
+            catchUp(exchange);
+        }
         Target target = Target.of(server, exchange);
         if (command.retainSeconds() != null) {
             target.requireSeen("expire later instants");
@@ -125,6 +128,7 @@ record UpkeepRoutes(NodeContext context, Server server) {
         if (!only.orElse("imported").equals("imported") || limit < 0 || limit > MOST_LISTED) {
             throw ErrorCode.INVALID.error("Invalid query: only takes 'imported', and limit 0 to " + MOST_LISTED);
         }
+        catchUp(exchange);
         TableState state = state(exchange);
         return withLeft(
                 instants(state),
@@ -154,6 +158,11 @@ record UpkeepRoutes(NodeContext context, Server server) {
 
     private static ObjectNode instants(TableState state) {
         return Json.object().put("instant", state.instant()).put("oldest_instant", state.horizon());
+    }
+
+    /** A quiet source is seldom asked, and what it has erased since would still be in the indexes. */
+    private void catchUp(Exchange exchange) {
+        server.source(server.table(Paths.table(exchange))).catchUp();
     }
 
     private TableState state(Exchange exchange) {
