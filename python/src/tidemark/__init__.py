@@ -6,7 +6,17 @@ from ._filter import Filter, where
 from ._index import Index, Page
 from ._match import Match, above, between, equals, is_null, one_of, prefix, through
 from ._query import Query, descending
-from ._types import BackupOutcome, BackupProgress, Column, IndexDefinition, IndexStatus, QueryOptions, ReadOptions, TableInfo, Version
+from ._types import (
+    BackupOutcome,
+    BackupProgress,
+    Column,
+    IndexDefinition,
+    IndexStatus,
+    QueryOptions,
+    ReadOptions,
+    TableInfo,
+    Version,
+)
 
 __all__ = [
     "BackupOutcome",
