@@ -12,7 +12,6 @@ import io.tidemark.format.text.MediaType;
 import java.io.ByteArrayOutputStream;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 
 /** Sends parts as Parquet to a server, for writers with no access to the store. */
@@ -38,7 +37,7 @@ final class ServerUploader implements Uploader {
             file.write(check.copyOf(rows.next(), ++count));
         }
         file.finish("part", omissions.takeFirst(count).asNotes());
-        String path = tablePath + "/parts?kind=" + kind.name().toLowerCase(Locale.ROOT);
+        String path = tablePath + "/parts?kind=" + kind.word();
         return servers.json(Call.of("POST", path, MediaType.PARQUET, body.toByteArray())
                         .asLengthy()
                         // Only the id counts: the rows are not for a later table of the name.

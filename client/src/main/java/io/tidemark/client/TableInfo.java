@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A table at its latest instant.
  *
+ * @param latestBy the column whose greatest value decides which of a key's rows is live, if it has one
  * @param storedRows superseded rows count until they are compacted
  * @param uncheckedKeys rows of its first import may share a key, so Iceberg clients are not told of the key
  * @param guessedColumns those whose types were taken from a file
@@ -19,7 +20,9 @@ public record TableInfo(
         String id,
         List<ColumnDefinition> columns,
         List<String> key,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String latestBy,
         long retainSeconds,
+        long requestSeconds,
         long eraseSeconds,
         long instant,
         long oldestInstant,

@@ -5,13 +5,18 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.RowCheck;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 
 /**
  * Uploads rows as parts, which no reader sees until {@link Table#commit}. A part is plain text, so tasks can prepare
@@ -40,7 +45,12 @@ public final class TableWriter {
         return schema.columns();
     }
 
-    /** The values of a row of this kind: all columns, or those of the key. */
+    /** Whether the table has {@code latest_by}. */
+    public boolean ranked() {
+        return schema.ranked();
+    }
+
+    /** The values of a row of this kind. */
     public List<Column> columns(PartKind kind) {
         return kind.columns(schema);
     }
@@ -51,9 +61,46 @@ public final class TableWriter {
         return uploader.upload(PartKind.ROWS, noting(omissions, PartKind.ROWS, rows.iterator()), omissions);
     }
 
+    /**
+     * Uploads rows that set only some columns, also to null. A key's row keeps its other values, and those of a new key are null.
+     *
+     * @param columns those of each row, with the key's and any {@code latest_by} among them
+     */
+    public List<String> prepareUpdates(List<String> columns, Iterable<Object[]> rows) {
+        List<Column> all = columns(PartKind.UPDATES);
+        List<Column> named = columns.stream().map(schema::column).toList();
+        int[] places = named.stream().mapToInt(schema.columns()::indexOf).toArray();
+        if (Set.copyOf(named).size() < named.size() || !named.containsAll(schema.keyColumns())) {
+            throw ErrorCode.INVALID.error("Invalid columns " + columns + ": name those of the key, and none twice");
+        }
+        Omissions omissions = new Omissions();
+        omissions.addToAllRows(schema.columns().stream()
+                .filter(column -> !named.contains(column))
+                .toList());
+        RowCheck check = new RowCheck(Arrays.stream(places).mapToObj(all::get).toList());
+        long[] count = {0};
+        Iterator<Object[]> widened = StreamSupport.stream(rows.spliterator(), false)
+                .map(given -> {
+                    Object[] values = check.copyOf(given, ++count[0]);
+                    Object[] row = new Object[all.size()];
+                    IntStream.range(0, places.length).forEach(i -> row[places[i]] = values[i]);
+                    return row;
+                })
+                .iterator();
+        return prepareAll(PartKind.UPDATES, noting(omissions, PartKind.UPDATES, widened), omissions);
+    }
+
     /** Uploads one part of record keys to delete. */
     public String prepareDeletes(Iterable<Object[]> keys) {
         return uploader.upload(PartKind.DELETES, keys.iterator(), new Omissions());
+    }
+
+    /**
+     * For a table with {@code latest_by}. Each key is followed by a value of that column, and loses its row only if that is not
+     * newer. Older rows that come later are kept out.
+     */
+    public String prepareDeletesUpTo(Iterable<Object[]> keysAndValues) {
+        return uploader.upload(PartKind.RANKED_DELETES, keysAndValues.iterator(), new Omissions());
     }
 
     /** Uploads any number of rows as several parts at a time, in bounded memory. The parts are in row order. */
@@ -82,9 +129,19 @@ public final class TableWriter {
         return table.commit(requestId, prepareAll(PartKind.ROWS, rows.iterator()));
     }
 
+    /** Prepares and commits what {@link #prepareUpdates} takes. */
+    public CommitOutcome update(String requestId, List<String> columns, Iterable<Object[]> rows) {
+        return table.commit(requestId, prepareUpdates(columns, rows));
+    }
+
     /** Prepares and commits deletes. */
     public CommitOutcome delete(String requestId, Iterable<Object[]> keys) {
         return table.commit(requestId, prepareAll(PartKind.DELETES, keys.iterator()));
+    }
+
+    /** Prepares and commits what {@link #prepareDeletesUpTo} takes. */
+    public CommitOutcome deleteUpTo(String requestId, Iterable<Object[]> keysAndValues) {
+        return table.commit(requestId, prepareAll(PartKind.RANKED_DELETES, keysAndValues.iterator()));
     }
 
     private Iterator<Object[]> noting(Omissions omissions, PartKind kind, Iterator<Object[]> rows) {

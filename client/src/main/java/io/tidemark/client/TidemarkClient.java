@@ -126,19 +126,12 @@ public final class TidemarkClient implements AutoCloseable {
             @Nullable Duration retention,
             @Nullable Duration erasure,
             List<String> guessed) {
-        ObjectNode body =
-                Json.object().put("name", name).putPOJO("columns", columns).putPOJO("key", key);
-        if (!guessed.isEmpty()) {
-            body.putPOJO("guessed", guessed);
-        }
-        if (retention != null) {
-            body.put("retain_seconds", retention.toSeconds());
-        }
-        if (erasure != null) {
-            body.put("erase_seconds", erasure.toSeconds());
-        }
-        post("/v1/tables", body);
-        return table(name);
+        return createTable(new NewTable(name, columns, key, null, retention, erasure, null, guessed));
+    }
+
+    public Table createTable(NewTable definition) {
+        post("/v1/tables", definition.json());
+        return table(definition.name());
     }
 
     /**

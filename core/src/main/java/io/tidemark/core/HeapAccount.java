@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * add up to more than their parent, so that each can be large while the others are idle.
  *
  * <p>So that no wait goes in a circle, work takes its {@linkplain HeapGate turns} in this order: {@link #SOURCE_CHANGES},
- * {@link #CHECKED_FOOTERS}, {@link #BULK}, {@link #TAIL_HITS}, {@link #DECODED_FOOTERS}.
+ * {@link #CHECKED_FOOTERS}, {@link #MERGED_WRITES}, {@link #BULK}, {@link #TAIL_HITS}, {@link #DECODED_FOOTERS}.
  */
 public enum HeapAccount {
     ALL(null, 16),
@@ -24,6 +24,8 @@ public enum HeapAccount {
     SOURCE_CHANGES(ALL, 1),
     /** Footers that are kept while their files' pages are read. */
     CHECKED_FOOTERS(ALL, 2),
+    /** The keys and ranks of commits to tables with {@code latest_by}, and the rows that updates change. */
+    MERGED_WRITES(ALL, 2),
     /** Large pieces of work whose need is known, such as the copy of a file. */
     BULK(ALL, 2),
     /** The keys of whole files, while they are sought in a tail. */
@@ -45,6 +47,8 @@ public enum HeapAccount {
     /** The unsettled keys of all tables. */
     TAILS(LASTING, 6),
 
+    /** The greatest ranks of the tables that a server sequences. */
+    RECENT_RANKS(LASTING, 1.5),
     /** The snapshots of all sources that reads have before the log does. */
     UNRECORDED(LASTING, 2),
 

@@ -159,7 +159,7 @@ class TablesTest {
                 .contains("many")
                 .containsIgnoringCase("line 3");
         table.upload("rows", "id,n\n,1\n").invalid();
-        table.upload("updates", "id\na\n").invalid();
+        table.upload("merges", "id\na\n").invalid();
         table.upload("rows", "text/plain", new byte[1]).invalid();
         table.upload("rows", Api.PARQUET, new byte[100]).invalid();
         table.upload("rows", Api.PARQUET, new byte[0]).invalid();

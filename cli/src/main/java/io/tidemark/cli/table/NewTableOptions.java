@@ -2,6 +2,7 @@ package io.tidemark.cli.table;
 
 import io.tidemark.cli.common.Durations;
 import io.tidemark.cli.common.ListedName;
+import io.tidemark.client.NewTable;
 import io.tidemark.client.Table;
 import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
@@ -32,6 +33,21 @@ public final class NewTableOptions {
     private List<String> key = new ArrayList<>();
 
     @Option(
+            names = "--latest-by",
+            paramLabel = "COLUMN",
+            description =
+                    "Of a key's rows, the one with the greatest value there is live, in whatever order they come. Default: the last one written is.")
+    private @Nullable String latestBy;
+
+    @Option(
+            names = "--remember",
+            paramLabel = "TIME",
+            converter = Durations.class,
+            description =
+                    "How long request ids are remembered, and deletes keep older rows out under --latest-by. Default: 1d.")
+    private @Nullable Duration requests;
+
+    @Option(
             names = "--retain",
             paramLabel = "TIME",
             converter = Durations.class,
@@ -57,14 +73,16 @@ public final class NewTableOptions {
                 .map(Column::name)
                 .toList();
         try {
-            return client.createTable(name, columns, key, retention, erasure, guessed);
+            return client.createTable(
+                    new NewTable(name, columns, key, latestBy, retention, erasure, requests, guessed));
         } catch (TidemarkException e) {
             // During an upgrade, a server may not know that field.
             if (e.code() != ErrorCode.INVALID || !String.valueOf(e.getMessage()).contains("'guessed'")) {
                 throw e;
             }
         }
-        Table table = client.createTable(name, columns, key, retention, erasure);
+        Table table =
+                client.createTable(new NewTable(name, columns, key, latestBy, retention, erasure, requests, List.of()));
         try {
             table.markGuessed(guessed);
         } catch (TidemarkException e) {
@@ -82,6 +100,12 @@ public final class NewTableOptions {
         if (!key.isEmpty()) {
             properties.put(ServedProperties.KEY, KeyProperty.of(key));
         }
+        if (latestBy != null) {
+            properties.put(ServedProperties.LATEST_BY, latestBy);
+        }
+        if (requests != null) {
+            properties.put(ServedProperties.REQUEST_SECONDS, String.valueOf(requests.toSeconds()));
+        }
         if (retention != null) {
             properties.put(ServedProperties.RETAIN_SECONDS, String.valueOf(retention.toSeconds()));
         }
@@ -94,11 +118,14 @@ public final class NewTableOptions {
     /** Refuses options that an existing table would silently ignore. */
     public void checkMatches(TableInfo table) {
         if ((erasure != null && erasure.toSeconds() != table.eraseSeconds())
+                || (latestBy != null && !latestBy.equals(table.latestBy()))
+                || (requests != null && requests.toSeconds() != table.requestSeconds())
                 || (!key.isEmpty() && !key.equals(table.key()))
                 || (retention != null && retention.toSeconds() != table.retainSeconds())) {
             throw ErrorCode.EXISTS.error("Table '" + table.name() + "' already exists, with the key " + table.key()
+                    + (table.latestBy() == null ? "" : ", latest by " + table.latestBy())
                     + " and a retention of " + Durations.text(Duration.ofSeconds(table.retainSeconds()))
-                    + ". Leave out --key, --retain and --erase, or choose another name.");
+                    + ". Leave out --key, --latest-by, --retain, --remember and --erase, or choose another name.");
         }
     }
 }

@@ -54,7 +54,9 @@ final class ShowTable extends TableBoundCommand {
     static void printColumns(Terminal terminal, TableInfo info) {
         TextTable table = new TextTable(terminal::println, List.of("COLUMN", "TYPE", ""));
         for (ColumnDefinition column : info.columns()) {
-            String note = info.key().contains(column.name()) ? "key" : column.required() ? "required" : "";
+            String note = info.key().contains(column.name())
+                    ? "key"
+                    : column.name().equals(info.latestBy()) ? "latest by" : column.required() ? "required" : "";
             String guess = info.guessedColumns().contains(column.name()) ? " (type not confirmed)" : "";
             table.add(List.of(column.name(), column.type(), (note + guess).strip()));
         }

@@ -1,6 +1,7 @@
 package io.tidemark.cli.table;
 
 import io.tidemark.cli.common.TableBoundCommand;
+import io.tidemark.cli.common.Words;
 import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TimelineEvent;
@@ -32,6 +33,9 @@ public final class TimelineCommand extends TableBoundCommand {
                                 event.time(),
                                 event.kind(),
                                 Objects.requireNonNullElse(event.caller(), "-"),
-                                event.detail())));
+                                event.detail()
+                                        + (event.ignored() == 0
+                                                ? ""
+                                                : " (" + Words.number(event.ignored()) + " ignored as older)"))));
     }
 }

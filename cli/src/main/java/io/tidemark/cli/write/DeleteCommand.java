@@ -42,7 +42,8 @@ public final class DeleteCommand extends UploadingCommand {
     @Parameters(
             index = "1..*",
             paramLabel = "FILE",
-            description = "A file of the key columns, or - for standard input. With --column, a value.")
+            description =
+                    "A file of the key columns, or - for standard input. If it also has the table's --latest-by column, newer rows stay. With --column, a value.")
     private List<String> files = new ArrayList<>();
 
     @Option(names = "--key", paramLabel = "VALUE", description = "One key; a JSON array for a key of several columns.")
@@ -85,8 +86,12 @@ public final class DeleteCommand extends UploadingCommand {
             throw ErrorCode.INVALID.error("Nothing to delete. Give --key VALUE, or a file of keys.");
         }
         List<Column> columns = writer.columns(PartKind.DELETES);
-        List<String> parts =
-                new ArrayList<>(uploadFiles(writer, PartKind.DELETES, rules, Omissions.Said.NOTHING, files));
+        List<String> parts = new ArrayList<>(uploadFiles(
+                writer,
+                writer.ranked() ? PartKind.RANKED_DELETES : PartKind.DELETES,
+                rules,
+                Omissions.Said.NOTHING,
+                files));
         if (!keys.isEmpty()) {
             parts.addAll(uploadRows(
                     writer, PartKind.DELETES, keys.stream().map(key -> parse(key, columns, rules)), new Omissions()));

@@ -119,7 +119,9 @@ abstract class UploadingCommand extends CommittingCommand {
         try (SystemScheduler scheduler = new SystemScheduler()) {
             for (InputFile file : files) {
                 Omissions omissions = new Omissions(said);
-                InputRules ofFile = (keyed ? rules.reportingTo(omissions) : rules).after(said);
+                InputRules ofFile = (keyed ? rules.reportingTo(omissions) : rules)
+                        .after(said)
+                        .forKind(kind);
                 try (Stream<Object[]> read =
                         file.rows(writer.columns(kind), scheduler, ofFile, onDurations.andThen(omissions::addUnits))) {
                     parts.addAll(uploadRows(writer, kind, read, omissions));

@@ -17,6 +17,7 @@ import picocli.CommandLine.Parameters;
         description = "Append or upsert the rows of Parquet, CSV or JSON Lines files, in one commit.",
         footer = {
             "  tidemark write parcels monday.csv tuesday.csv",
+            "  tidemark write parcels statuses.csv --update",
             "  producer | tidemark write parcels - --format jsonl"
         })
 public final class WriteCommand extends UploadingCommand {
@@ -24,7 +25,8 @@ public final class WriteCommand extends UploadingCommand {
             index = "1..*",
             arity = "1..*",
             paramLabel = "FILE",
-            description = "A file, or - for standard input. For one key, the last row wins.")
+            description =
+                    "A file, or - for standard input. For one key, the last row wins, or the newest if the table has --latest-by.")
     private List<String> files;
 
     @Option(
@@ -34,14 +36,19 @@ public final class WriteCommand extends UploadingCommand {
                     "With null, a file may lack columns of a keyed table, and the rows that it replaces lose those values. With refuse it must have them all. Default: as the table says.")
     private @Nullable MissingColumns missing;
 
+    @Option(
+            names = "--update",
+            description = "Set only the columns that a row names, also to null, and keep its key's other values.")
+    private boolean update;
+
     @Override
     List<String> upload(TableWriter writer, InputRules rules) {
         Omissions.Said said = missing == null ? Omissions.Said.NOTHING : Omissions.Said.valueOf(missing.name());
-        return uploadFiles(writer, PartKind.ROWS, rules, said, files);
+        return uploadFiles(writer, update ? PartKind.UPDATES : PartKind.ROWS, rules, said, files);
     }
 
     @Override
     String summary(long rows, String table) {
-        return "Wrote " + Words.count(rows, "row") + " to " + table;
+        return "Wrote " + Words.count(rows, update ? "update" : "row") + " to " + table;
     }
 }

@@ -4,6 +4,7 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.format.part.OfferedPart;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.log.Completion;
 import io.tidemark.timeline.log.Outcome;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -56,11 +57,16 @@ public final class CommitQueue {
 
     /** Empty, and queues nothing, if the table's columns are no longer these or the commit's own watch has news. */
     public synchronized Optional<CompletableFuture<Outcome>> add(
-            Committed change, List<OfferedPart> parts, Schema schema, @Nullable Watch own, Runnable premise) {
+            Committed change,
+            List<OfferedPart> parts,
+            Schema schema,
+            @Nullable Watch own,
+            Runnable premise,
+            Completion completion) {
         if (!term.state().schema().equals(schema) || (own != null && !own.unseen.isEmpty())) {
             return Optional.empty();
         }
-        CompletableFuture<Outcome> outcome = term.sequencer().submit(change, Duration.ZERO, premise);
+        CompletableFuture<Outcome> outcome = term.sequencer().submit(change, Duration.ZERO, premise, completion);
         undecided.add(new Queued(parts, outcome));
         watches.forEach(watch -> watch.unseen.addAll(parts));
         var unused = outcome.whenComplete((_, _) -> forgetDecided());

@@ -8,9 +8,14 @@ import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.engine.merge.KeyReservations;
+import io.tidemark.engine.merge.MarkerRuns;
+import io.tidemark.engine.merge.RankHistory;
 import io.tidemark.engine.repair.AbsentStores;
 import io.tidemark.engine.repair.NewDeletes;
+import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Timeline;
@@ -32,6 +37,8 @@ public record Leadership(
         AlterationGate alterations,
         CommitCopies commitCopies,
         CommitQueue commitQueue,
+        RankHistory ranks,
+        KeyReservations reservations,
         Supplier<TableReader> reader) {
 
     public static Leadership begin(
@@ -54,6 +61,7 @@ public record Leadership(
         builds.start();
         indexes.start();
         jobs.start();
+        new MarkerRuns(term).start();
         AbsentStores absentStores = new AbsentStores(term, follower::retake);
         absentStores.start();
         ReadPins readPins = new ReadPins(term);
@@ -73,6 +81,16 @@ public record Leadership(
                 new AlterationGate(term),
                 new CommitCopies(term.state().leader().epoch()),
                 new CommitQueue(term),
+                new RankHistory(term),
+                new KeyReservations(term.scheduler()),
                 reader);
+    }
+
+    /** The hashes of a part's keys, from memory if it was loaded lately. */
+    public long[] hashesOf(KeysRef keys) {
+        return keys.count() == 0
+                ? new long[0]
+                : hashes.hashesOf(keys)
+                        .orElseGet(() -> Readers.of(term.node()).keySets().hashes(keys));
     }
 }

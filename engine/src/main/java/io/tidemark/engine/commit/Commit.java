@@ -9,16 +9,19 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.OfferedPart;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.health.RetiredStores;
 import io.tidemark.timeline.change.CommitRejected;
 import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.log.Completion;
 import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -145,7 +148,7 @@ public record Commit(
         Schema schema = term.state().schema();
         RetiredStores retired = RetiredStores.of(term.node().store().health());
         Committed committed;
-        WipeGuard guard;
+        CommitLoader.Loaded loaded;
         // A copy that has lost the race to another need not read on.
         try (var _ = term.scheduler()
                 .bound(() -> term.lifetime().alive()
@@ -153,7 +156,6 @@ public record Commit(
             CommitLoader loader = new CommitLoader(leader, this);
             claim = loader.claim();
             CompletableFuture<TableState> judging = beginToRequireNew(term, claim);
-            CommitLoader.Loaded loaded;
             try {
                 loaded = loader.load();
             } catch (TidemarkException unusable) {
@@ -162,7 +164,7 @@ public record Commit(
                 throw unusable;
             }
             TableState judged = term.scheduler().await(judging);
-            guard = loaded.guard();
+
             // Or else a load that takes longer than receipts stay in the state could never commit.
             if (term.state().ledger().hasStoredSince(judged.instant())) {
                 judged = requireNew(term, claim);
@@ -174,7 +176,7 @@ public record Commit(
             return reject(term, schema, claim, copy, unusable);
         }
         try {
-            Outcome outcome = new StagedCommit(term, committed, guard, retired).record();
+            Outcome outcome = record(leader, committed, loaded, retired);
             if (outcome.recorded()) {
                 ifRecorded.run();
             }
@@ -193,6 +195,36 @@ public record Commit(
                     .orElseThrow(
                             () -> ErrorCode.UNAVAILABLE.error("Cleanup overtook the commit. Repeat the request.", e));
         }
+    }
+
+    /** Updates become whole rows, late rows are marked, large commits are staged, and rows that would wipe a value are refused. */
+    private Outcome record(Leadership leader, Committed whole, CommitLoader.Loaded loaded, RetiredStores retired) {
+        RankedCommit.Recording guarded = (change, offered, completion) -> new StagedCommit(
+                        leader.term(),
+                        change,
+                        new WipeGuard(leader, offered, loaded.schema(), catalog, completion),
+                        retired)
+                .record();
+        UpdatingCommit.Recording ranked =
+                (change, offered, check) -> loaded.schema().ranked()
+                        ? new RankedCommit(
+                                        leader,
+                                        offered,
+                                        catalog != null && catalog.terms().id() != 0,
+                                        guarded)
+                                .record(change, check)
+                        : guarded.record(change, offered, Completion.NONE.after(check));
+        if (loaded.parts().stream().anyMatch(OfferedPart::updates)) {
+            return new UpdatingCommit(leader, loaded.parts(), loaded.schema()).record(whole, ranked);
+        }
+        leader.reservations()
+                .giveWay(() -> UnwrittenKeys.keysOf(loaded.parts())
+                        .flatMap(keys -> leader.hashes().hashesOf(keys).stream())
+                        .flatMapToLong(Arrays::stream)
+                        .toArray());
+        return loaded.schema().ranked()
+                ? ranked.record(whole, loaded.parts(), _ -> {})
+                : guarded.record(whole, loaded.parts(), Completion.NONE);
     }
 
     /** After a large import that takes a read of the archive, which a few files need not wait for. */

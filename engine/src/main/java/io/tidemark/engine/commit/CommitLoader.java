@@ -8,6 +8,7 @@ import io.tidemark.engine.cleanup.ReleasedFiles;
 import io.tidemark.engine.columns.DurationUnits;
 import io.tidemark.engine.columns.EpochNumbers;
 import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.merge.CommitWrites;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.OfferedPart;
@@ -15,6 +16,7 @@ import io.tidemark.format.part.PartLoader;
 import io.tidemark.format.part.PartToken;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.part.UploadName;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.WholeObjects;
@@ -44,10 +46,14 @@ import org.jspecify.annotations.Nullable;
 final class CommitLoader {
     private static final int PARALLEL_READS = 32;
 
+    /** Of most rows. It only turns away early a commit whose parts could not even be loaded. */
+    private static final int MOST_SIDECAR_BYTES_PER_ROW = 100;
+
     /** With more at once, further requests would only lengthen the queues. */
     private static final int MOST_COMMITS_TO_HURRY = 8;
 
-    record Loaded(Committed change, WipeGuard guard) {}
+    /** @param schema the columns that the parts' omissions were worked out from */
+    record Loaded(Committed change, List<OfferedPart> parts, Schema schema) {}
 
     private final Leadership leader;
     private final Storage node;
@@ -68,6 +74,7 @@ final class CommitLoader {
         this.commit = commit;
         this.table = state.spec();
         this.firstImport = state.schema().keyed()
+                && !state.schema().ranked()
                 && Committed.neverWritten(state)
                 && commit.parts().isEmpty()
                 && !commit.upsert();
@@ -111,6 +118,10 @@ final class CommitLoader {
         // Fails early what the lock would refuse, before any file is read.
         leader.term().state().ledger().judge(claim());
         Scheduler scheduler = node.scheduler();
+        if (table.schema().ranked()) {
+            CommitWrites.requireRoomFor(
+                    tokens.stream().mapToLong(PartToken::sidecarSize).sum() / MOST_SIDECAR_BYTES_PER_ROW);
+        }
         boolean small = tokens.stream().allMatch(token -> token.sidecarSize() <= RepeatingStore.SMALL_READ_BYTES);
         ObjectStore store = small && !imports && leader.commitCopies().requests() <= MOST_COMMITS_TO_HURRY
                 ? DoubledStore.ifDistant(node.store(), scheduler)
@@ -161,7 +172,7 @@ final class CommitLoader {
                         : catalog.deleted().vectors(),
                 terms,
                 !imports);
-        return new Loaded(change, new WipeGuard(leader, parts, table.schema(), catalog));
+        return new Loaded(change, parts, table.schema());
     }
 
     /**

@@ -9,6 +9,7 @@ import io.tidemark.engine.Storage;
 import io.tidemark.engine.columns.PathValues;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.commit.SharedInspection.Offer;
+import io.tidemark.engine.merge.CommitWrites;
 import io.tidemark.engine.task.Output;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -19,6 +20,8 @@ import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.OfferedPart;
 import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.Part;
+import io.tidemark.format.part.RankedKeys;
+import io.tidemark.format.part.Ranks;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.part.UploadName;
@@ -33,6 +36,7 @@ import io.tidemark.store.WholeObjects;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Makes parts of files that others wrote, from their footers and keys. It takes one step for each file, so a large
@@ -57,6 +61,9 @@ final class FileParts {
 
     /** A key set that is not checked names its file until it is settled, which doubles what it takes of the heap. */
     private static final int MOST_UNCHECKED_FILES = 256;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record StoredKeys(KeysRef keys, byte[] bytes) {}
 
     private final Leadership leader;
     private final Storage node;
@@ -93,6 +100,10 @@ final class FileParts {
 
     List<OfferedPart> withKeys(List<ParquetSource> sources) {
         Commit.requireFewEnoughToUpsert(sources);
+        if (table.schema().ranked()) {
+            CommitWrites.requireRoomFor(
+                    sources.stream().mapToLong(ParquetSource::rows).sum());
+        }
         boolean few = sources.size() <= MOST_UNCHECKED_FILES;
         return node.scheduler().map(sources, PARALLEL_KEY_READS, source -> offer(source, few));
     }
@@ -112,7 +123,27 @@ final class FileParts {
         } catch (DamagedObjectException unreadable) {
             throw invalid(unreadable);
         }
-        return OfferedPart.lacking(new Part(source, storeKeys(source, file, oneOfFew), Map.of()), lacking);
+        if (!table.schema().ranked()) {
+            return OfferedPart.lacking(
+                    new Part(source, storeKeys(source, file, oneOfFew).keys(), Map.of()), lacking);
+        }
+        CompletableFuture<Ranks> ranks = node.scheduler().fork(() -> readRanks(source, file));
+        StoredKeys stored = storeKeys(source, file, oneOfFew);
+        return OfferedPart.lacking(new Part(source, stored.keys(), Map.of()), lacking)
+                .with(RankedKeys.of(
+                        stored.keys(), stored.bytes(), () -> node.scheduler().await(ranks)));
+    }
+
+    private Ranks readRanks(ParquetSource source, ParquetReader file) {
+        try {
+            return Ranks.readFrom(file, table.schema().rankColumn());
+        } catch (DamagedObjectException unreadable) {
+            throw invalid(unreadable);
+        } catch (TidemarkException e) {
+            throw e.code() == ErrorCode.INVALID
+                    ? e.code().error("Cannot take " + source.location() + ". " + e.getMessage(), e)
+                    : e;
+        }
     }
 
     private ParquetSource inspect(String file) {
@@ -124,7 +155,7 @@ final class FileParts {
         }
     }
 
-    private KeysRef storeKeys(ParquetSource source, ParquetReader file, boolean oneOfFew) {
+    private StoredKeys storeKeys(ParquetSource source, ParquetReader file, boolean oneOfFew) {
         return HeapGate.during(
                 node.scheduler(),
                 BYTES_PER_KEY * source.rows(),
@@ -132,7 +163,7 @@ final class FileParts {
                 () -> readAndStoreKeys(source, file, oneOfFew));
     }
 
-    private KeysRef readAndStoreKeys(ParquetSource source, ParquetReader file, boolean oneOfFew) {
+    private StoredKeys readAndStoreKeys(ParquetSource source, ParquetReader file, boolean oneOfFew) {
         leader.hashes().coming().add(table.id(), new ComingPart(new Part(source, null, Map.of()), "", new byte[0]));
         KeySetBuilder keys = new KeySetBuilder();
         try {
@@ -161,7 +192,7 @@ final class FileParts {
         KeysRef stored = new KeysRef(new Slice(location, 0, bytes.length), keys.count(), false, standIn);
         leader.hashes().keep(stored, bytes);
         leader.hashes().coming().add(table.id(), new ComingPart(new Part(null, stored, Map.of()), location, bytes));
-        return stored;
+        return new StoredKeys(stored, bytes);
     }
 
     /** A file that is not in the table yet is the caller's input, not damage to the table. */

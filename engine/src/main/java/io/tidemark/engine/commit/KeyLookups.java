@@ -10,6 +10,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -25,7 +26,7 @@ record KeyLookups(TableState table, TableReader reader, Index index) {
     static Optional<KeyLookups> in(TableState table, TableReader reader) {
         return table.indexes().values().stream()
                 .filter(one -> one.ready() && one.spec().terms().identifyRowsOf(table.schema()))
-                .findFirst()
+                .min(Comparator.comparing(one -> !one.spec().encodesKeyOf(table.schema())))
                 .map(index -> new KeyLookups(table, reader, index));
     }
 
@@ -37,12 +38,19 @@ record KeyLookups(TableState table, TableReader reader, Index index) {
         List<Integer> key = table.schema().key();
         List<Column> indexed = index.spec().terms().values();
         KeyEncoder encoder = new KeyEncoder(indexed);
+        lookUpEncoded(
+                encoded -> keys.accept(values -> encoded.accept(encoder.encode(indexed.stream()
+                        .map(column -> values[key.indexOf(column.id())])
+                        .toArray()))),
+                read,
+                found);
+    }
+
+    /** The same for keys as the index encodes them. */
+    void lookUpEncoded(Consumer<Consumer<byte[]>> keys, List<Column> read, Consumer<Answer> found) {
         NavigableSet<byte[]> batch = new TreeSet<>(Arrays::compareUnsigned);
         long[] bytes = {0};
-        keys.accept(values -> {
-            byte[] encoded = encoder.encode(indexed.stream()
-                    .map(column -> values[key.indexOf(column.id())])
-                    .toArray());
+        keys.accept(encoded -> {
             batch.add(encoded);
             bytes[0] += encoded.length + BYTES_PER_KEY;
             if (bytes[0] > KEY_BYTES_PER_LOOKUP) {

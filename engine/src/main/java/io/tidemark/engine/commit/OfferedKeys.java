@@ -88,6 +88,10 @@ public record OfferedKeys(Storage node, List<Column> key, List<ParquetSource> fi
     }
 
     String describe(Object[] values) {
+        return describe(key, values);
+    }
+
+    static String describe(List<Column> key, Object[] values) {
         return IntStream.range(0, key.size())
                 .mapToObj(i -> key.get(i).name() + "="
                         + Values.abbreviate(Values.text(key.get(i).type(), values[i])))

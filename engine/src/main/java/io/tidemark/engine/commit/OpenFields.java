@@ -171,7 +171,9 @@ final class OpenFields {
 
     private void goBackOver(int part) {
         OfferedPart offer = parts.get(part);
-        long[] matches = matchesIn(offer.part());
+        long[] matches = Arrays.stream(matchesIn(offer.part()))
+                .filter(match -> !offer.ignored().has(positionOf(match)))
+                .toArray();
         boolean sparse = isSparse(table, offer);
         List<Set<Integer>> stated = new ArrayList<>(Collections.nCopies(matches.length, Set.of()));
         for (int i = matches.length - 1; i >= 0; i--) {

@@ -91,16 +91,11 @@ final class UnwrittenKeys {
         return hashes.anyMatch(hash -> Arrays.binarySearch(own, hash) >= 0);
     }
 
-    private static Stream<KeysRef> keysOf(List<OfferedPart> parts) {
+    static Stream<KeysRef> keysOf(List<OfferedPart> parts) {
         return parts.stream().flatMap(offer -> Stream.ofNullable(offer.part().keys()));
     }
 
     private LongStream hashesOf(Stream<KeysRef> sets) {
-        return sets.filter(keys -> keys.count() > 0)
-                .map(keys -> leader.hashes()
-                        .hashesOf(keys)
-                        .orElseGet(
-                                () -> Readers.of(leader.term().node()).keySets().hashes(keys)))
-                .flatMapToLong(Arrays::stream);
+        return sets.map(leader::hashesOf).flatMapToLong(Arrays::stream);
     }
 }

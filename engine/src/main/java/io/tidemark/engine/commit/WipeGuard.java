@@ -12,6 +12,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.health.RetiredStores;
 import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.log.Completion;
 import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.state.TableHeader;
 import java.util.Arrays;
@@ -28,12 +29,14 @@ import org.roaringbitmap.RoaringBitmap;
  * @param parts in the commit's order
  * @param loadedUnder the columns that their omissions were worked out from
  * @param catalog may ask that the queued commits also pass {@link UnwrittenKeys}
+ * @param completion of the record, under the lock
  */
 record WipeGuard(
         Leadership leader,
         List<OfferedPart> parts,
         Schema loadedUnder,
-        @Nullable CatalogFiles catalog) {
+        @Nullable CatalogFiles catalog,
+        Completion completion) {
     private static final long MOST_BYTES_OF_KEYS = Math.max(128 << 20, HeapGate.CAPACITY);
 
     /** @param retired before the parts were read */
@@ -107,7 +110,7 @@ record WipeGuard(
     private Optional<CompletableFuture<Outcome>> queue(
             Committed change, RetiredStores retired, TableHeader table, CommitQueue.@Nullable Watch watch) {
         retired.stores().learnOfRetirements();
-        return leader.commitQueue().add(change, parts, table.schema(), watch, retired::requireNoMore);
+        return leader.commitQueue().add(change, parts, table.schema(), watch, retired::requireNoMore, completion);
     }
 
     /** The kept hashes clear most rivals with no request, so that the check catches up with a busy table. */

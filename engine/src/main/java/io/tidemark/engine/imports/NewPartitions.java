@@ -306,12 +306,12 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         Map<String, String> changes = new TreeMap<>(units.added());
         changes.putAll(PathLevels.checkNew(table, files, commit.imports()));
         List<SharedInspection.Offer> offers = found.stream().map(Found::offer).toList();
-        KeyCheck unread =
-                first && table.schema().keyed() && commit.parts().isEmpty() ? KeyCheck.SKIPPED : KeyCheck.NOT_NEEDED;
+        boolean lastRowWins = table.schema().keyed() && !table.schema().ranked();
+        KeyCheck unread = first && lastRowWins && commit.parts().isEmpty() ? KeyCheck.SKIPPED : KeyCheck.NOT_NEEDED;
         PathSpellings.check(table, offers);
         List<ParquetSource> sources =
                 new SharedInspection(context, server.board(), table.id(), table.schema()).inspect(offers, parallelism);
-        if (commit.imports() && !first && !commit.upsert() && table.schema().keyed()) {
+        if (commit.imports() && !first && !commit.upsert() && lastRowWins) {
             new RandomNames(context, table.schema()).requireNoSharedKey(sources);
         }
         FirstImportKeys keys = new FirstImportKeys(context, table.schema(), sources);

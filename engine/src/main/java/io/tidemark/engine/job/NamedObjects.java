@@ -10,6 +10,7 @@ import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.FilesByLocation;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
@@ -68,8 +69,10 @@ public final class NamedObjects {
                 .flatMap(location -> Stream.of(location, Twins.of(location)));
         Stream<Slice> entries =
                 state.indexes().values().stream().flatMap(NamedObjects::shards).map(Shard::slice);
-        Stream<String> receipts =
-                state.ledger().everyRun().stream().flatMap(run -> Stream.of(run.location(), Twins.of(run.location())));
+        Stream<String> digests = Stream.concat(
+                        state.ledger().everyRun().stream().map(ReceiptRun::location),
+                        state.tail().ranks().locations())
+                .flatMap(location -> Stream.of(location, Twins.of(location)));
         return Stream.concat(
                 Stream.concat(
                         state.files()
@@ -78,7 +81,7 @@ public final class NamedObjects {
                         state.files()
                                 .with(FileTrait.WITH_STORED_SUMS)
                                 .flatMap(file -> Stream.ofNullable(file.source().storedSums()))),
-                Stream.concat(deletes, Stream.concat(entries.map(Slice::location), receipts)));
+                Stream.concat(deletes, Stream.concat(entries.map(Slice::location), digests)));
     }
 
     /** What records deletes, and cannot be made again. Keys that have been moved may outlast their file at any time. */

@@ -4,6 +4,7 @@ import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyVisitor;
+import io.tidemark.format.tail.Positions;
 import io.tidemark.format.tail.TailHit;
 import io.tidemark.format.tail.TailSearch;
 import io.tidemark.format.tail.WriteOrder;
@@ -41,6 +42,7 @@ public final class FileCheck {
     private final List<Integer> hitPositions = new ArrayList<>();
     private @Nullable DeletionVector built;
     private IntPredicate untouched = _ -> false;
+    private Positions ignored = Positions.NONE;
 
     /** @param writes the tail has the keys of commits' rows, and not a source's deletes */
     FileCheck(
@@ -62,6 +64,11 @@ public final class FileCheck {
         }
     }
 
+    /** These rows are dead from the file's first instant. */
+    void ignore(Positions late) {
+        ignored = late;
+    }
+
     /** What applies to columns that no caller offers. */
     List<SourceScopes.Reach> otherKeys() {
         return otherKeys;
@@ -73,7 +80,7 @@ public final class FileCheck {
 
     /** False for a live row, and for one whose key has yet to show that it is dead. */
     public boolean kills(int position) {
-        return folded.kills(position, instant) || found().kills(position, instant);
+        return ignored.has(position) || folded.kills(position, instant) || found().kills(position, instant);
     }
 
     /** Whether a row that is not yet known to be dead must be {@linkplain #offer offered}. */
@@ -189,7 +196,8 @@ public final class FileCheck {
     }
 
     DeletionVector vector() {
-        return folded.union(found());
+        DeletionVector all = folded.union(found());
+        return ignored.count() == 0 ? all : all.union(ignored.deletedAt(file.addedAt()));
     }
 
     void offerToDoubts(int position, byte[] bytes, int start, int end) {

@@ -14,6 +14,7 @@ import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.run.Search;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.tail.Positions;
 import io.tidemark.format.tail.TailHit;
 import io.tidemark.format.tail.TailIndex;
 import io.tidemark.format.tail.TailSearch;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
@@ -40,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one rule for which rows of a file are live at an instant. A row is dead if, by then, the file's vector has it, or the
- * delete log has it with no doubt or with the row's own key, or the tail writes its key again after it. In a followed table
+ * delete log has it with no doubt or with the row's own key, or the tail writes its key again after it, or ignores it. In a followed table
  * the tail has the source's equality deletes, each of which counts within its {@link io.tidemark.timeline.state.DeleteScope}.
  */
 public final class Liveness {
@@ -61,14 +63,16 @@ public final class Liveness {
      * The commits that some file is not settled past, up to the instant {@code lastWrite}.
      *
      * @param scopes null unless they are a source's
+     * @param ignored gives {@link io.tidemark.timeline.state.Tail#ignoredIn}
      */
     record Unsettled(
             TailSearch search,
             long lastWrite,
             ToLongFunction<DataFile> settledThrough,
-            @Nullable SourceScopes scopes) {
+            @Nullable SourceScopes scopes,
+            Function<DataFile, Positions> ignored) {
         Unsettled(TailSearch search, long lastWrite, ToLongFunction<DataFile> settledThrough) {
-            this(search, lastWrite, settledThrough, null);
+            this(search, lastWrite, settledThrough, null, _ -> Positions.NONE);
         }
 
         static Unsettled none(Readers readers) {
@@ -117,7 +121,8 @@ public final class Liveness {
                 keyColumns,
                 keyReads,
                 log,
-                new Unsettled(search.forKeys(rows), tail.lastWrite(), tail.settledThrough(), tail.scopes()));
+                new Unsettled(
+                        search.forKeys(rows), tail.lastWrite(), tail.settledThrough(), tail.scopes(), tail.ignored()));
     }
 
     public TailSearch search() {
@@ -371,6 +376,9 @@ public final class Liveness {
                     new FileCheck(file, vectors.next(), log.through(), search, settledThrough, tail.scopes() == null);
             for (SourceScopes.Reach reach : reaching(file, settledThrough)) {
                 check.expect(reach, tail.scopes() == null || SourceKey.same(reach.columns(), keyColumns));
+            }
+            if (settledThrough < file.addedAt()) {
+                check.ignore(tail.ignored().apply(file));
             }
             checks.add(check);
         }

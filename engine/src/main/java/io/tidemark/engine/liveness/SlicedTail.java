@@ -44,7 +44,8 @@ public final class SlicedTail {
                     Liveness.Unsettled.inMemory(readers, loader.load(slice), lastWrite),
                     lastWrite,
                     state.tail().log()::settledThrough,
-                    state.following() == null ? null : SourceScopes.of(state));
+                    state.following() == null ? null : SourceScopes.of(state),
+                    state.tail()::ignoredIn);
             addDead(new Liveness(readers, state.deleteKey(), null, log, keys).forRows(Long.MAX_VALUE));
         }
     }

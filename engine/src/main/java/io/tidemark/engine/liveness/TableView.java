@@ -88,7 +88,8 @@ public record TableView(
                                 keys,
                                 lastWrite,
                                 settledThrough,
-                                state.following() == null ? null : SourceScopes.of(state))));
+                                state.following() == null ? null : SourceScopes.of(state),
+                                tail::ignoredIn)));
     }
 
     /** If the file still cannot be read, that is the better error. */
@@ -134,7 +135,8 @@ public record TableView(
     public boolean hadUpserts(long id) {
         return state.file(id) instanceof DataFile file
                 && state.history().get(file.addedAt()) instanceof Event event
-                && event.kind() == Event.Kind.COMMIT;
+                && event.kind() == Event.Kind.COMMIT
+                && event.ignored() == 0;
     }
 
     /** The files in the table at this instant, in id order. */

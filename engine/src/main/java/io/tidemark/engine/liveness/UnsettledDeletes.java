@@ -6,6 +6,7 @@ import io.tidemark.core.HeapAccount;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.format.sort.Strides;
 import io.tidemark.format.tail.PartKeys;
+import io.tidemark.format.tail.Positions;
 import io.tidemark.format.tail.TailBudget;
 import io.tidemark.format.tail.TailLoader;
 import io.tidemark.format.vector.DeletionVector;
@@ -86,7 +87,8 @@ public record UnsettledDeletes(List<TailCommit> commits, List<SourceKey> keys, M
                                                     file -> files.get(file.id()) instanceof Reached reached
                                                             ? reached.settledThrough
                                                             : lastWrite,
-                                                    scopes))
+                                                    scopes,
+                                                    _ -> Positions.NONE))
                                     .vectors(some));
             for (int i = 0; i < all.size(); i++) {
                 all.set(i, all.get(i).union(found.get(i)));

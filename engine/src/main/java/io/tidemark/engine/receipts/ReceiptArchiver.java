@@ -4,6 +4,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.SortedStreams;
 import io.tidemark.engine.job.Term;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.change.ReceiptsArchived;
@@ -21,9 +22,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -178,22 +176,10 @@ public record ReceiptArchiver(Term term, int batch) {
         RunOfReceipts written = RunOfReceipts.write(
                 term.node(),
                 job.output().nameInMainStore(term.node(), "receipts"),
-                merged(inputs),
+                SortedStreams.merged(inputs, ReceiptKey.ORDER),
                 replaced.stream().mapToLong(ReceiptRun::before).reduce(before, Math::max));
         // It is about to become the only copy.
         written.requireWhole();
         return written.run();
-    }
-
-    private static Stream<ReceiptKey> merged(List<Iterator<ReceiptKey>> inputs) {
-        PriorityQueue<Map.Entry<ReceiptKey, Iterator<ReceiptKey>>> heads =
-                new PriorityQueue<>(Map.Entry.comparingByKey(ReceiptKey.ORDER));
-        inputs.stream().filter(Iterator::hasNext).forEach(input -> heads.add(Map.entry(input.next(), input)));
-        return Stream.generate(heads::poll).takeWhile(Objects::nonNull).map(head -> {
-            if (head.getValue().hasNext()) {
-                heads.add(Map.entry(head.getValue().next(), head.getValue()));
-            }
-            return head.getKey();
-        });
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.engine.repair;
 
+import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Liveness;
@@ -11,7 +12,9 @@ import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.part.Ranks;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Rank;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.format.vector.VectorPack;
 import io.tidemark.store.Slice;
@@ -21,7 +24,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds lost deletes again, as far as later rows with the same keys prove them, and writes vectors that have them.
@@ -29,22 +34,29 @@ import java.util.stream.Stream;
  * @param harmed the files that have lost some of their deletes
  * @param later those that may hold rows which superseded theirs
  * @param log without its lost shards
+ * @param latestBy the table's, if it has one. A later row then proves a delete only if it is not older.
  */
 public record FindSuperseded(
-        List<Column> keyColumns, List<DatedFile> harmed, List<DatedFile> later, LoggedDeletes log, Output output)
+        List<Column> keyColumns,
+        List<DatedFile> harmed,
+        List<DatedFile> later,
+        LoggedDeletes log,
+        Output output,
+        @Since(6) @Nullable Column latestBy)
         implements StorageTask<FindSuperseded.Done>, WritingTask<FindSuperseded.Done> {
     static final int ROWS_PER_PASS = 1 << 20;
 
     /** @param folded by file id, how many of the rows that were found must have been in its vector */
     record Done(Map<Long, VectorRef> vectors, Map<Long, Integer> folded) {}
 
-    private record Found(DatedFile dated, DeletionVector known, BitSet dead, BitSet folded) {}
+    private record Found(DatedFile dated, DeletionVector known, BitSet dead, BitSet folded, IntToLongFunction ranks) {}
 
     @Override
     public Done run(Storage node) {
         Readers readers = Readers.of(node);
         List<Found> found = harmed.stream()
-                .map(dated -> new Found(dated, knownDeletes(readers, dated), new BitSet(), new BitSet()))
+                .map(dated -> new Found(
+                        dated, knownDeletes(readers, dated), new BitSet(), new BitSet(), ranksIn(readers, dated)))
                 .toList();
         if (!later.isEmpty()) {
             search(readers, found);
@@ -81,6 +93,15 @@ public record FindSuperseded(
                 .getFirst();
     }
 
+    private IntToLongFunction ranksIn(Readers readers, DatedFile dated) {
+        if (latestBy == null) {
+            return _ -> Rank.LEAST;
+        }
+        long[] ranks = Ranks.readFrom(readers.parquet().open(dated.file().source()), latestBy)
+                .values();
+        return position -> ranks[position];
+    }
+
     private void search(Readers readers, List<Found> found) {
         DigestRows rows = new DigestRows();
         Runnable pass = () -> {
@@ -102,6 +123,7 @@ public record FindSuperseded(
 
     private void compare(Readers readers, DigestRows rows, List<Found> found, DatedFile other) {
         readers.scheduler().giveWay();
+        IntToLongFunction ranks = ranksIn(readers, other);
         readers.forEachKey(other.file(), keyColumns, (position, bytes, start, end) -> {
             long hash = KeyHash.of(bytes, start, end);
             for (int row = rows.firstFrom(hash); row < rows.size() && rows.key(row) == hash; row++) {
@@ -109,6 +131,7 @@ public record FindSuperseded(
                 int own = Address.position(rows.value(row));
                 if (!some.folded().get(own)
                         && other.supersedes(position, some.dated(), own)
+                        && ranks.applyAsLong(position) >= some.ranks().applyAsLong(own)
                         && rows.digest(row).equals(KeyDigest.of(bytes, start, end))) {
                     some.dead().set(own);
                     some.folded().set(own, wasFolded(some, own, other.newestWrite()));

@@ -166,7 +166,14 @@ record LostDeletes(Term term, LossInquiry.Proof lost) {
                             .filter(file -> file.newestWrite() > known)
                             .toList();
                     return job.run(
-                            new FindSuperseded(state.schema().keyColumns(), group, later, log, job.output()), tasks);
+                            new FindSuperseded(
+                                    state.schema().keyColumns(),
+                                    group,
+                                    later,
+                                    log,
+                                    job.output(),
+                                    state.schema().ranked() ? state.schema().rankColumn() : null),
+                            tasks);
                 })
                 .toList());
     }

@@ -23,6 +23,9 @@ public record KeyIndexing(Term term, Builds builds) {
     /** Without the index, each append that may replace no row reads all the keys. */
     private static final int TIMES_SOONER_FOR_APPENDS = 25;
 
+    /** Any commit with a late row or an update would read them all, and those come many times a second. */
+    private static final int TIMES_SOONER_FOR_MERGES = 1000;
+
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofHours(1);
 
     /** Returns whether it planned the index.  */
@@ -40,6 +43,13 @@ public record KeyIndexing(Term term, Builds builds) {
                 .filter(_ -> state.indexes().values().stream()
                         .noneMatch(index ->
                                 index.maintained() && index.spec().terms().identifyRowsOf(state.schema())));
+    }
+
+    /** The same before a commit reads the rows of its keys. */
+    public static Optional<IndexPlanned> planForMerges(TableState state, NodeContext node) {
+        return planFor(state, TIMES_SOONER_FOR_MERGES * state.files().live().rows(), node)
+                .filter(_ -> state.indexes().values().stream()
+                        .noneMatch(index -> index.maintained() && index.spec().encodesKeyOf(state.schema())));
     }
 
     private static Optional<IndexPlanned> planFor(TableState state, long rows, NodeContext node) {

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 record RoundPlan(
         WriteWindow window,
         List<Column> columns,
-        List<KeysRef> keys,
+        List<PartKeys> keys,
         @Nullable Index index,
         List<Long> sifted,
         List<Long> behind) {
@@ -82,7 +82,7 @@ record RoundPlan(
                         exceptions,
                         null),
                 state.schema().keyColumns(),
-                parts.stream().map(PartKeys::keys).toList(),
+                parts,
                 index,
                 uncovered.getOrDefault(true, List.of()),
                 behind);
@@ -104,17 +104,22 @@ record RoundPlan(
     }
 
     long keyCount() {
-        return keys.stream().mapToLong(KeysRef::count).sum();
+        return keys.stream().mapToLong(part -> part.keys().count()).sum();
     }
 
     /** The window's keys, in consecutive groups of about this many. */
     List<List<ShuffleKeys.Stretch>> stretches(int keysPerTask, long partsPerTask) {
         List<ShuffleKeys.Stretch> all = new ArrayList<>();
         for (int number = 0; number < keys.size(); number++) {
-            KeysRef set = keys.get(number);
+            KeysRef set = keys.get(number).keys();
             for (int from = 0; from < set.count(); from += keysPerTask) {
                 all.add(new ShuffleKeys.Stretch(
-                        number, window.parts().get(number), set, from, Math.min(set.count(), from + keysPerTask)));
+                        number,
+                        window.parts().get(number),
+                        set,
+                        from,
+                        Math.min(set.count(), from + keysPerTask),
+                        keys.get(number).ignored()));
             }
         }
         return Groups.packed(

@@ -84,7 +84,8 @@ record RoundSteps(Term term, Job job, RangeOwners keepers, Set<Long> unfit, Roun
         }
         List<ShuffleKeys.Done> dealt = deal(ranges);
         ShuffledRows writes = ShuffledRows.join(dealt.stream().map(ShuffleKeys.Done::writes));
-        ShuffledRows sifted = sift(writes, ranges);
+        // There are no writes if all were ignored.
+        ShuffledRows sifted = writes.objects().isEmpty() ? writes : sift(writes, ranges);
         if (sifted == null) {
             return null;
         }

@@ -13,6 +13,7 @@ import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.tail.KeySetReader;
+import io.tidemark.format.tail.Positions;
 import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.format.vector.DeleteLogWriter;
 import io.tidemark.store.Slice;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,17 @@ public record ShuffleKeys(
     private static final int PARALLEL_READS = 32;
 
     /** Some keys of the window's part with this number. */
-    record Stretch(int number, WriteWindow.Part part, KeysRef keys, int from, int to) {}
+    record Stretch(
+            int number,
+            WriteWindow.Part part,
+            KeysRef keys,
+            int from,
+            int to,
+            @Since(6) @Nullable Positions ignored) {
+        boolean ignores(int position) {
+            return ignored != null && ignored.has(position);
+        }
+    }
 
     record Done(ShuffledRows writes, @JsonProperty("deaths") List<DeleteLogShard> deletes) {}
 
@@ -51,6 +63,7 @@ public record ShuffleKeys(
         Map<Long, WriteWindow.Part> parts = new HashMap<>();
         stretches.forEach(stretch -> parts.put((long) stretch.number(), stretch.part()));
         DeleteLogWriter deletes = new DeleteLogWriter(node.store(), output.names(node, "deaths"));
+        stretches.forEach(stretch -> logIgnored(stretch, deletes));
         DigestRows lasts = new DigestRows();
         for (int from = 0, to; from < writes.size(); from = to) {
             to = writes.endOfDigest(from);
@@ -82,6 +95,17 @@ public record ShuffleKeys(
         return Done.class;
     }
 
+    private static void logIgnored(Stretch stretch, DeleteLogWriter deletes) {
+        if (stretch.ignored() != null && stretch.part().newRows()) {
+            IntStream.range(stretch.from(), stretch.to())
+                    .filter(stretch::ignores)
+                    .forEach(position -> deletes.add(
+                            Address.of(stretch.part().fileId(), position),
+                            stretch.part().instant(),
+                            KeyDigest.NONE));
+        }
+    }
+
     private DigestRows read(Stretch stretch, KeySetReader keySets) {
         DigestRows writes = new DigestRows();
         if (hashed != null) {
@@ -95,11 +119,11 @@ public record ShuffleKeys(
                             KeyDigest.of(bytes, start, end)));
             return writes;
         }
-        keySets.forEachDigest(
-                stretch.keys(),
-                stretch.from(),
-                stretch.to(),
-                (position, hash, digest) -> writes.add(hash, Address.of(stretch.number(), position), digest));
+        keySets.forEachDigest(stretch.keys(), stretch.from(), stretch.to(), (position, hash, digest) -> {
+            if (!stretch.ignores(position)) {
+                writes.add(hash, Address.of(stretch.number(), position), digest);
+            }
+        });
         return writes;
     }
 }

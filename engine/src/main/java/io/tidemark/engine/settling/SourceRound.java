@@ -106,7 +106,7 @@ record SourceRound(TableState state, long through) {
                                 siftedIds,
                                 FileOrigins.of(state, siftedIds))),
                 key.columns(),
-                parts.stream().map(PartKeys::keys).toList(),
+                parts,
                 index,
                 sifted,
                 List.copyOf(behind));

@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 
 /** Where a task writes: under its job's pin, or under the name of a commit's upload. */
 public record Output(String prefix) {
-    /** Vectors, shards of the delete log, key sets and receipts of requests. */
-    private static final Set<String> WITH_TWINS = Set.of("vectors", "deaths", "keys", "requests");
+    /** Vectors, shards of the delete log, key sets, receipts of requests and markers. */
+    private static final Set<String> WITH_TWINS = Set.of("vectors", "deaths", "keys", "requests", "markers");
 
     public Supplier<String> names(Storage node, String extension) {
         return () -> node.store()

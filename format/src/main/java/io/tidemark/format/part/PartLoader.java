@@ -12,7 +12,9 @@ import io.tidemark.format.run.Shard;
 import io.tidemark.format.run.ShardReader;
 import io.tidemark.format.run.UnsortedShard;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.format.tail.ComingPart;
+import io.tidemark.format.tail.Positions;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.util.List;
@@ -103,11 +105,32 @@ public final class PartLoader {
             if (data != null && table.schema().keyed()) {
                 omissions.addToAllRows(unknownToWriter(table.schema().columns(), sidecar, data));
             }
-            return new OfferedPart(part, omissions);
+            return new OfferedPart(
+                    part,
+                    omissions,
+                    sidecar.keysId() == Sidecar.KEYS_OF_UPDATES,
+                    ranked(table.schema(), token, sidecar, part),
+                    Positions.NONE);
         } catch (MissingObjectException e) {
             throw ErrorCode.REFUSED.error(
                     "Cannot commit part '" + token + "': its upload is not in the store. Upload it again.", e);
         }
+    }
+
+    /** A writer of 0.5.0 notes no ranks, so its file must be read. */
+    private @Nullable RankedKeys ranked(Schema schema, PartToken token, Sidecar sidecar, Part part) {
+        KeysRef keys = part.keys();
+        ParquetSource file = part.data();
+        if (!schema.ranked() || keys == null) {
+            return null;
+        }
+        return RankedKeys.of(
+                keys,
+                Objects.requireNonNull(sidecar.sections().get(sidecar.keysId())),
+                () -> Ranks.in(sidecar, token.sidecarLocation())
+                        .orElseGet(() -> file != null
+                                ? Ranks.readFrom(parquet.open(file), schema.rankColumn())
+                                : Ranks.ofPlainDeletes(keys.count())));
     }
 
     /** A writer of 0.4.0 notes no meanings, so only its file shows its columns. */

@@ -18,7 +18,8 @@ public final class PartWriter {
     public static final int MAX_ROWS = 1 << 23;
 
     /** @param movable the file's bytes, if they are to be stored together with the sidecar */
-    private record Encoded(Optional<ParquetSource> data, Optional<byte[]> movable, Omissions omissions) {}
+    private record Encoded(
+            Optional<ParquetSource> data, Optional<byte[]> movable, Omissions omissions, Optional<Ranks> ranks) {}
 
     private final ObjectStore store;
     private final Scheduler scheduler;
@@ -75,13 +76,17 @@ public final class PartWriter {
                 feed.read(sidecar::add);
                 return storeSidecar(placement, spec, scheduler.await(name), sidecar, columns, encoded);
             });
-            ParquetWriter file = kind == PartKind.ROWS && rows.hasNext() ? new ParquetWriter(columns, upload) : null;
+            ParquetWriter file = !kind.deletes() && rows.hasNext() ? new ParquetWriter(columns, upload) : null;
             // The file trails the sidecar, so that entries are sorted while it is still being encoded.
             DelayedRows forFile = new DelayedRows(file == null ? row -> {} : file::write);
             RowCheck check = new RowCheck(columns);
+            Optional<Ranks.Builder> ranks = ranksOf(schema, kind, omissions);
             int count = earlierRows;
             for (; rows.hasNext(); count++) {
                 Object[] row = check.copyOf(rows.next(), countRow(count));
+                if (ranks.isPresent()) {
+                    ranks.get().add(row, count + 1L);
+                }
                 feed.add(row, stored);
                 forFile.add(row);
             }
@@ -90,7 +95,8 @@ public final class PartWriter {
             Optional<ParquetSource> data =
                     Optional.ofNullable(file).map(writer -> writer.finish(scheduler.await(location)));
             Optional<byte[]> movable = upload.movable();
-            encoded.complete(new Encoded(data, movable, omissions.takeFirst(count - earlierRows)));
+            encoded.complete(new Encoded(
+                    data, movable, omissions.takeFirst(count - earlierRows), ranks.map(Ranks.Builder::build)));
             if (file != null && movable.isEmpty()) {
                 upload.finish();
             }
@@ -99,6 +105,13 @@ public final class PartWriter {
             // Frees the other thread if encoding failed.
             encoded.cancel(false);
         }
+    }
+
+    private static Optional<Ranks.Builder> ranksOf(Schema schema, PartKind kind, Omissions omissions) {
+        int place = kind.columns(schema).stream().map(Column::id).toList().indexOf(schema.latestBy());
+        return place < 0
+                ? Optional.empty()
+                : Optional.of(new Ranks.Builder(schema.rankColumn(), place, kind.deletes() ? omissions : null));
     }
 
     private PartToken storeSidecar(
@@ -110,8 +123,9 @@ public final class PartWriter {
             CompletableFuture<Encoded> encoded) {
         Sidecar alone = Meanings.of(columns, table.indexes()).addTo(builder.finish(scheduler));
         Encoded file = scheduler.await(encoded);
-        Sidecar complete =
+        Sidecar described =
                 file.data().map(alone::beside).map(file.omissions()::addTo).orElse(alone);
+        Sidecar complete = file.ranks().map(ranks -> ranks.addTo(described)).orElse(described);
         byte[] sidecar = complete.encode();
         PartToken token = new PartToken(table.id(), name, complete.dataSize(), sidecar.length);
         if (file.movable().isEmpty()) {

@@ -23,9 +23,7 @@ record Placement(ObjectStore store, Scheduler scheduler, PartKind kind) {
                         () -> new UploadName(table.instant(), scheduler.uniqueName()),
                         name -> Stream.concat(
                                         copiesOf(paths.upload(name, "part"), table).stream(),
-                                        kind == PartKind.DELETES
-                                                ? Stream.empty()
-                                                : Stream.of(paths.upload(name, "parquet")))
+                                        kind.deletes() ? Stream.empty() : Stream.of(paths.upload(name, "parquet")))
                                 .toList());
     }
 
@@ -47,7 +45,7 @@ record Placement(ObjectStore store, Scheduler scheduler, PartKind kind) {
     }
 
     private List<String> copiesOf(String sidecar, TableSpec table) {
-        if (kind == PartKind.DELETES) {
+        if (kind.deletes()) {
             return List.of(sidecar, Twins.of(sidecar));
         }
         return table.schema().keyed() ? Twins.ofKeysOfRows(store, sidecar) : List.of(sidecar);

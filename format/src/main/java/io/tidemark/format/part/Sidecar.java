@@ -33,6 +33,9 @@ record Sidecar(int rows, long dataSize, int footerChecksum, Map<Long, byte[]> se
     /** In place of {@link #KEYS}, so that a server which does not know it refuses the part. */
     static final long DIGESTED_KEYS = Long.MAX_VALUE - 1;
 
+    /** The same for a part of updates, which such a server would take for whole rows. */
+    static final long KEYS_OF_UPDATES = Long.MAX_VALUE - 3;
+
     private static final Envelope VERSION_1 = new Envelope("TMPT", 1);
     private static final Envelope VERSION_2 = new Envelope("TMPT", 2);
     private static final int HEADER_BYTES = 20;
@@ -47,7 +50,9 @@ record Sidecar(int rows, long dataSize, int footerChecksum, Map<Long, byte[]> se
     }
 
     long keysId() {
-        return sections.containsKey(DIGESTED_KEYS) ? DIGESTED_KEYS : KEYS;
+        return sections.containsKey(DIGESTED_KEYS)
+                ? DIGESTED_KEYS
+                : sections.containsKey(KEYS_OF_UPDATES) ? KEYS_OF_UPDATES : KEYS;
     }
 
     Sidecar beside(ParquetSource data) {

@@ -49,9 +49,9 @@ final class SidecarBuilder {
         this.input = input;
         if (table.schema().keyed()) {
             addSection(
-                    Sidecar.KEYS,
+                    kind == PartKind.UPDATES ? Sidecar.KEYS_OF_UPDATES : Sidecar.KEYS,
                     IndexTerms.of(table.schema().keyColumns()),
-                    kind == PartKind.ROWS ? keySet::add : keySet::addDeleted,
+                    kind == PartKind.DELETES ? keySet::addDeleted : keySet::add,
                     keySet::finish);
         }
         for (IndexSpec index : kind == PartKind.ROWS ? table.indexes() : List.<IndexSpec>of()) {

@@ -1,6 +1,8 @@
 package io.tidemark.format.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Since;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -10,8 +12,17 @@ import java.util.stream.Collectors;
  * A table's columns, and the ids of those that make its record key.
  *
  * @param reservedIds ids up to this one are not given to new columns, because imported files may hold dropped ones
+ * @param latestBy the id of the column whose greatest value decides which of a key's rows is live, or 0 if the last one is
  */
-public record Schema(List<Column> columns, List<Integer> key, int reservedIds) {
+public record Schema(
+        List<Column> columns,
+        List<Integer> key,
+        int reservedIds,
+
+        @Since(Schema.LEVEL_OF_LATEST_BY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        int latestBy) {
+    public static final int LEVEL_OF_LATEST_BY = 6;
+
     public Schema {
         columns = List.copyOf(columns);
         key = List.copyOf(key);
@@ -19,6 +30,23 @@ public record Schema(List<Column> columns, List<Integer> key, int reservedIds) {
 
     public Schema(List<Column> columns, List<Integer> key) {
         this(columns, key, 0);
+    }
+
+    public Schema(List<Column> columns, List<Integer> key, int reservedIds) {
+        this(columns, key, reservedIds, 0);
+    }
+
+    public Schema withLatestBy(int columnId) {
+        return new Schema(columns, key, reservedIds, columnId);
+    }
+
+    /** Whether it has a {@link #latestBy}. */
+    public boolean ranked() {
+        return latestBy != 0;
+    }
+
+    public Column rankColumn() {
+        return column(latestBy);
     }
 
     public int lastColumnId() {

@@ -52,7 +52,24 @@ public final class Schemas {
         Column added = new Column(0, definition.name(), Types.parse(definition.type()), false);
         List<Column> columns = new ArrayList<>(schema.columns());
         columns.addAll(number(List.of(added), new AtomicInteger(schema.lastColumnId())::incrementAndGet));
-        return new Schema(columns, schema.key(), schema.reservedIds());
+        return new Schema(columns, schema.key(), schema.reservedIds(), schema.latestBy());
+    }
+
+    public static Schema withLatestBy(Schema schema, String name) {
+        Column column = schema.column(name);
+        String invalid = "Invalid latest_by '" + name + "': ";
+        if (!schema.keyed()) {
+            throw ErrorCode.INVALID.error(invalid + "it chooses among the rows of a key, so the table needs a key");
+        }
+        if (schema.key().contains(column.id())) {
+            throw ErrorCode.INVALID.error(
+                    invalid + "it is part of the key, so all rows of a key have the same value there");
+        }
+        if (!Rank.existsFor(column.type())) {
+            throw ErrorCode.INVALID.error(invalid + "it is a " + Types.name(column.type())
+                    + ". Choose a timestamp, a date or a number, and a decimal only with up to 18 digits.");
+        }
+        return schema.withLatestBy(column.id());
     }
 
     /** Nested fields count too. */

@@ -5,4 +5,8 @@ public record TailEntry(PartKeys part, int position) {
     public WriteOrder order() {
         return new WriteOrder(part.instant(), part.part(), position);
     }
+
+    boolean ignored() {
+        return part.ignored() != null && part.ignored().has(position);
+    }
 }

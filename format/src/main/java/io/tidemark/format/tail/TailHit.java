@@ -67,6 +67,7 @@ public final class TailHit {
         if (order.compareTo(after) > 0
                 && order.compareTo(through) <= 0
                 && parts.test(write.part())
+                && !write.ignored()
                 && (candidate == null || wantsLatest == (order.compareTo(candidate.order()) > 0))) {
             candidate = write;
         }
@@ -79,7 +80,7 @@ public final class TailHit {
         if (!confirmed) {
             WriteOrder tried = candidate().order();
             if (wantsLatest) {
-                through = new WriteOrder(tried.instant(), tried.part(), tried.position() - 1);
+                through = tried.previous();
             } else {
                 after = tried;
             }

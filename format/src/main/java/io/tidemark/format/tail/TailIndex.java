@@ -53,6 +53,9 @@ public final class TailIndex {
     public @Nullable TailEntry first(long hash, WriteOrder after, WriteOrder through) {
         for (TailSegment segment : segments) {
             TailEntry entry = overlaps(segment, after, through) ? segment.firstAfter(hash, after) : null;
+            while (entry != null && entry.ignored()) {
+                entry = segment.firstAfter(hash, entry.order());
+            }
             if (entry != null) {
                 return entry.order().compareTo(through) <= 0 ? entry : null;
             }
@@ -76,6 +79,9 @@ public final class TailIndex {
         for (int i = segments.size() - 1; i >= 0; i--) {
             TailSegment segment = segments.get(i);
             TailEntry entry = overlaps(segment, after, through) ? segment.lastThrough(hash, through) : null;
+            while (entry != null && entry.ignored()) {
+                entry = segment.lastThrough(hash, entry.order().previous());
+            }
             if (entry != null) {
                 return entry.order().compareTo(after) > 0 ? entry : null;
             }

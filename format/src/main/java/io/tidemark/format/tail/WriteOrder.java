@@ -7,6 +7,10 @@ public record WriteOrder(long instant, int part, int position) implements Compar
         return new WriteOrder(instant, Integer.MAX_VALUE, Integer.MAX_VALUE);
     }
 
+    WriteOrder previous() {
+        return new WriteOrder(instant, part, position - 1);
+    }
+
     @Override
     public int compareTo(WriteOrder other) {
         if (instant != other.instant) {

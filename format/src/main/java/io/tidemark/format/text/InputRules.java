@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.part.Omissions;
+import io.tidemark.format.part.PartKind;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
@@ -84,6 +85,11 @@ public record InputRules(
 
     public InputRules withPathColumns(Set<Integer> columnIds) {
         return new InputRules(table, guessed, expectedColumns, spared, wholeStructs, omissions, columnIds);
+    }
+
+    /** Only whole rows need all the columns. */
+    public InputRules forKind(PartKind kind) {
+        return kind == PartKind.ROWS ? this : allowingMissingColumns();
     }
 
     public InputRules after(Omissions.Said said) {
@@ -172,7 +178,7 @@ public record InputRules(
         return ErrorCode.INVALID.error("The input lacks the columns "
                 + missing.stream().map(Column::name).toList()
                 + ". A row replaces the whole older row of its key, " + danger
-                + ". Add the columns. To make them null, give"
+                + ". Add the columns. To keep their values, give `tidemark write` --update, or upload with kind=updates. To make them null, give"
                 + " `tidemark write` --missing-columns null, or end an upload's content type with '; missing-columns=null',"
                 + " or run `tidemark table input " + table + " --missing-columns null` once for all writers.");
     }

@@ -5,6 +5,7 @@ import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.HeaderNote;
+import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableHeader;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,12 @@ import org.apache.iceberg.TableProperties;
 public final class ServedProperties {
     /** At creation: the key's columns, for clients that cannot set identifier fields. */
     public static final String KEY = "tidemark.key";
+
+    /** At creation: the column whose greatest value decides which of a key's rows is live. */
+    public static final String LATEST_BY = "tidemark.latest-by";
+
+    /** At creation: how long request ids are remembered, and deletes keep older rows out. */
+    public static final String REQUEST_SECONDS = "tidemark.request-seconds";
 
     /** At creation: how long an instant stays readable. */
     public static final String RETAIN_SECONDS = "tidemark.retain-seconds";
@@ -98,6 +105,12 @@ public final class ServedProperties {
         // A staged creation stores nothing, and its commit brings back only what it was served.
         if (!header.retention().keepsImports()) {
             fixed.put(ERASE_SECONDS, String.valueOf(header.retention().eraseSeconds()));
+        }
+        if (header.retention().requestSeconds() != Retention.DEFAULT.requestSeconds()) {
+            fixed.put(REQUEST_SECONDS, String.valueOf(header.retention().requestSeconds()));
+        }
+        if (header.schema().ranked()) {
+            fixed.put(LATEST_BY, header.schema().rankColumn().name());
         }
         if (header.schema().keyed()) {
             fixed.put(

@@ -175,7 +175,14 @@ public final class Importer {
             return server.createTable(vacancy, header, planning);
         }
         List<ParquetSource> sources = inspect(header, foreign.files());
-        boolean distinct = !request.upsert() && keysAreDistinct(request, header, sources, foreign.files());
+        if (header.schema().ranked()
+                && foreign.files().stream().anyMatch(file -> !file.deleted().isEmpty())) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot import a table that has delete files into one with latest_by. Compact it first.");
+        }
+        boolean distinct = !request.upsert()
+                && !header.schema().ranked()
+                && keysAreDistinct(request, header, sources, foreign.files());
         Commit commit = new Commit(
                 Objects.requireNonNullElse(request.requestId(), "import-" + header.id()),
                 List.of(),

@@ -41,7 +41,9 @@ import org.jspecify.annotations.Nullable;
 /** A client's appends to the main branch, or its upserts and deletes by key, which become one commit on whatever the table holds by then. */
 final class Append {
     static final String ONLY_APPENDS =
-            "Iceberg clients can only append, or upsert and delete by the table's key as Flink does. `tidemark delete` deletes too";
+            "UPDATE, DELETE, MERGE and overwrites do not work on a table that Tidemark keeps itself, where Iceberg clients can only append,"
+                    + " or upsert and delete by the key as Flink does. To replace whole rows, INSERT them with the catalog option warehouse=upserts."
+                    + " To set some columns, use `tidemark write --update`. To delete rows, use `tidemark delete`";
 
     /** Lower ids could be taken for instants. Clients draw theirs from 63 random bits. */
     private static final long LOWEST_SNAPSHOT_ID = 1L << 32;

@@ -121,11 +121,13 @@ final class KeyDeletes {
 
     /**
      * The parts that go after the data files. A deleted row whose key comes again is superseded anyway, so they hold
-     * only the keys whose last row is deleted. Of each key at most one row may be left.
+     * only the keys whose last row is deleted. Of each key at most one row may be left, unless {@code latest_by} chooses among them.
      */
     List<String> after(List<ParquetSource> data) {
         Map<String, RoaringBitmap> positions = deletedPositions();
-        new OfferedKeys(context, keyColumns, data).requireDistinct(positions);
+        if (!table.schema().ranked()) {
+            new OfferedKeys(context, keyColumns, data).requireDistinct(positions);
+        }
         return positions.isEmpty() ? List.of() : after(data, positions, new Share(0, 1));
     }
 

@@ -44,12 +44,15 @@ public final class TableHeaders {
         }
         String key = properties.remove(ServedProperties.KEY);
         List<String> keyNames = key == null ? schema.identifiers() : KeyProperty.namesIn(key);
+        Schema unranked = schemaOf(schema.columns(), keyNames, reservedIds);
+        String latestBy = properties.remove(ServedProperties.LATEST_BY);
         TableHeader header = new TableHeader(
                 id,
                 name,
-                schemaOf(schema.columns(), keyNames, reservedIds),
+                latestBy == null ? unranked : Schemas.withLatestBy(unranked, latestBy),
                 retention(
                         properties.remove(ServedProperties.RETAIN_SECONDS),
+                        properties.remove(ServedProperties.REQUEST_SECONDS),
                         properties.remove(ServedProperties.ERASE_SECONDS)),
                 false);
         return header.withProperties(
@@ -91,10 +94,15 @@ public final class TableHeaders {
         }
     }
 
-    private static Retention retention(@Nullable String retain, @Nullable String erase) {
+    private static Retention retention(@Nullable String retain, @Nullable String requests, @Nullable String erase) {
+        long requestSeconds = seconds(requests, Retention.DEFAULT.requestSeconds());
+        if (requestSeconds < 1) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot remember requests for " + requestSeconds + " seconds: give at least 1");
+        }
         return new Retention(
                 seconds(retain, Retention.DEFAULT.instantSeconds()),
-                Retention.DEFAULT.requestSeconds(),
+                requestSeconds,
                 seconds(erase, Retention.DEFAULT.eraseSeconds()),
                 erase == null);
     }

@@ -72,7 +72,9 @@ final class PartUpload implements Allowance {
         };
         RowInput input = new RowInput(
                 node.scheduler(),
-                (state.schema().keyed() ? rules.reportingTo(omissions) : rules).after(omissions.said()),
+                (state.schema().keyed() ? rules.reportingTo(omissions) : rules)
+                        .after(omissions.said())
+                        .forKind(kind),
                 onDurations.andThen(omissions::addUnits));
         Function<Iterator<Object[]>, String> write =
                 rows -> new PartSeries(table, kind, rows, this, Math.min(MOST_PART_BYTES, poolBytes / PARTS_PER_POOL))

@@ -61,10 +61,13 @@ record TableRoutes(NodeContext context, Server server, FileAccess access) {
 
     private Object create(Exchange exchange) {
         Fields request = exchange.fields(
-                "name", "columns", "key", "retain_seconds", "request_seconds", "erase_seconds", "guessed");
-        Schema schema = Schemas.create(
+                "name", "columns", "key", "retain_seconds", "request_seconds", "erase_seconds", "guessed", "latest_by");
+        Schema unranked = Schemas.create(
                 request.array("columns").stream().map(TableRoutes::column).toList(),
                 request.optionalTexts("key").orElse(List.of()));
+        Schema schema = request.optionalText("latest_by")
+                .map(column -> Schemas.withLatestBy(unranked, column))
+                .orElse(unranked);
         Retention retention = new Retention(
                 request.integer("retain_seconds", 0).orElse(Retention.DEFAULT.instantSeconds()),
                 request.integer("request_seconds", 1).orElse(Retention.DEFAULT.requestSeconds()),

@@ -37,6 +37,9 @@ record Views(Server server, boolean hasWorkers) {
                 "columns",
                 table.schema().columns().stream().map(ColumnDefinition::of).toList());
         view.putPOJO("key", names(table.schema().keyColumns()));
+        if (table.schema().ranked()) {
+            view.put("latest_by", table.schema().rankColumn().name());
+        }
         view.put("retain_seconds", retention.instantSeconds())
                 .put("request_seconds", retention.requestSeconds())
                 .put("erase_seconds", retention.eraseSeconds())
@@ -146,7 +149,8 @@ record Views(Server server, boolean hasWorkers) {
                 .put("detail", event.detail())
                 .put("caller", event.caller())
                 .put("files", event.files())
-                .put("rows", event.rows());
+                .put("rows", event.rows())
+                .put("ignored", event.ignored());
     }
 
     static String lowerCase(Enum<?> constant) {

@@ -11,6 +11,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.columns.DurationUnits;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
+import io.tidemark.engine.commit.UpdatingCommit;
 import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartSeries;
@@ -88,7 +89,7 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
     private String upload(Exchange exchange) {
         TableState state = Target.of(server, exchange).table();
         Following.refuseWrite(state);
-        PartKind kind = kind(exchange.query("kind").orElse("rows"));
+        PartKind kind = kind(exchange.query("kind").orElse("rows"), state);
 
         if (server.sequences(Paths.table(exchange))) {
             server.writes().partBegins();
@@ -222,11 +223,15 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
         }
     }
 
-    private static PartKind kind(String name) {
+    private static PartKind kind(String name, TableState table) {
         return switch (name) {
             case "rows" -> PartKind.ROWS;
-            case "deletes" -> PartKind.DELETES;
-            default -> throw ErrorCode.INVALID.error("Invalid kind '" + name + "': use rows or deletes");
+            case "deletes" -> PartKind.deletesOf(table.schema());
+            case "updates" -> {
+                UpdatingCommit.requireLevel(table);
+                yield PartKind.UPDATES;
+            }
+            default -> throw ErrorCode.INVALID.error("Invalid kind '" + name + "': use rows, updates or deletes");
         };
     }
 }

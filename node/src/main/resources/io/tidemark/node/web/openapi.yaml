@@ -44,6 +44,7 @@ paths:
                 name: {type: string}
                 columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
                 key: {$ref: "#/components/schemas/Texts"}
+                latest_by: {type: string, description: "Of a key's rows, the one with the greatest value in this column is live"}
                 retain_seconds: {type: integer, minimum: 0, default: 3600}
                 request_seconds: {type: integer, minimum: 1, default: 86400}
                 erase_seconds: {type: integer, minimum: 0, default: 864000}
@@ -392,9 +393,9 @@ paths:
     parameters: [{$ref: "#/components/parameters/table"}]
     post:
       operationId: uploadPart
-      summary: Upload rows, or the keys of rows to delete, for a later commit
+      summary: Upload rows, updates of some columns, or the keys of rows to delete, for a later commit
       parameters:
-        - {name: kind, in: query, schema: {enum: [rows, deletes], type: string, default: rows}}
+        - {name: kind, in: query, schema: {enum: [rows, updates, deletes], type: string, default: rows}}
         - {$ref: "#/components/parameters/seen"}
       requestBody:
         required: true
@@ -1240,6 +1241,7 @@ components:
         id: {type: string, description: "Never reused, even when the name is"}
         columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
         key: {$ref: "#/components/schemas/Texts", description: "Empty if the table only appends"}
+        latest_by: {type: string, description: "Only if the table has it"}
         retain_seconds: {$ref: "#/components/schemas/Long"}
         request_seconds: {$ref: "#/components/schemas/Long"}
         erase_seconds: {$ref: "#/components/schemas/Long"}
@@ -1342,6 +1344,7 @@ components:
         detail: {type: string}
         caller: {type: [string, "null"], description: The name of the token that asked for it}
         files: {$ref: "#/components/schemas/Long"}
+        ignored: {$ref: "#/components/schemas/Long", description: "A commit's rows and deletes that latest_by found too old"}
         rows: {$ref: "#/components/schemas/Long"}
     Latency:
       type: object

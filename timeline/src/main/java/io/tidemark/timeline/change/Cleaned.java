@@ -3,6 +3,7 @@ package io.tidemark.timeline.change;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.HeaderNote;
+import io.tidemark.timeline.state.Ranking;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Objects;
@@ -54,6 +55,8 @@ public record Cleaned(
         draft.snapshots =
                 draft.snapshots.tailMap(Objects.requireNonNullElse(draft.snapshots.floorKey(draft.horizon), 0L), true);
         draft.ledger = draft.ledger.voidedBefore(voidBefore).voiding(voidedFiles, draft.instant);
+        Ranking ranks = draft.tail.ranks();
+        draft.tail = draft.tail.with(ranks.with(ranks.markers().tailMap(voidBefore, true)));
 
         for (long id : expiredFiles) {
             DataFile file = draft.files.find(id);

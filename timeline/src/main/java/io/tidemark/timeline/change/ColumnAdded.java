@@ -46,7 +46,8 @@ public record ColumnAdded(Schema schema) implements Change {
 
     @Override
     public void apply(Draft draft) {
-        draft.header = notingEarlierColumns(draft.header).withSchema(schema);
+        draft.header = notingEarlierColumns(draft.header)
+                .withSchema(schema.withLatestBy(draft.header.schema().latestBy()));
         if (schema.keyed() && draft.header.level() >= LEVEL_THAT_NOTES_FILES) {
             draft.header = draft.header.noting(
                     HeaderNote.FIRST_FILES_OF_COLUMNS,

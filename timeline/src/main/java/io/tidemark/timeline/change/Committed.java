@@ -2,8 +2,10 @@ package io.tidemark.timeline.change;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Since;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
+import io.tidemark.format.part.UploadName;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.Event;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param registers its files from outside the store are a writer's, and not an import
  * @param filesJudgedAt an instant at which neither the state nor its archive had a receipt of the request or its files, or 0 for an id that cannot have one
  * @param staged its files, if its parts have only their keys
+ * @param ranked set on a table with {@code latest_by}
  */
 public record Committed(
         Ledger.Claim claim,
@@ -37,7 +41,8 @@ public record Committed(
         SnapshotTerms terms,
         boolean registers,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long filesJudgedAt,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StagedParts staged)
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StagedParts staged,
+        @Since(6) @Nullable RankedWrites ranked)
         implements Change {
     private static final int MOST_PARTS_OF_A_SMALL_COMMIT = 1000;
 
@@ -57,7 +62,7 @@ public record Committed(
             Map<Integer, VectorRef> vectors,
             SnapshotTerms terms,
             boolean registers) {
-        this(claim, parts, firstImport, vectors, terms, registers, 0, null);
+        this(claim, parts, firstImport, vectors, terms, registers, 0, null, null);
     }
 
     public Committed(Ledger.Claim claim, List<Part> parts, boolean firstImport) {
@@ -70,11 +75,24 @@ public record Committed(
     }
 
     public Committed with(SnapshotTerms other) {
-        return new Committed(claim, parts, firstImport, vectors, other, registers, filesJudgedAt, staged);
+        return new Committed(claim, parts, firstImport, vectors, other, registers, filesJudgedAt, staged, ranked);
+    }
+
+    public Committed with(RankedWrites writes) {
+        return new Committed(claim, parts, firstImport, vectors, terms, registers, filesJudgedAt, staged, writes);
+    }
+
+    /** @param uploads that the sequencer has made for it */
+    public Committed withParts(List<Part> other, List<UploadName> uploads) {
+        Ledger.Claim wider = new Ledger.Claim(
+                claim.requestId(),
+                Stream.concat(claim.uploads().stream(), uploads.stream()).toList(),
+                claim.files());
+        return new Committed(wider, other, firstImport, vectors, terms, registers, filesJudgedAt, staged, ranked);
     }
 
     public Committed withFilesJudgedIn(TableState state) {
-        return new Committed(claim, parts, firstImport, vectors, terms, registers, state.instant(), staged);
+        return new Committed(claim, parts, firstImport, vectors, terms, registers, state.instant(), staged, ranked);
     }
 
     /** The same commit, without what has been staged. */
@@ -90,7 +108,8 @@ public record Committed(
                 terms,
                 registers,
                 filesJudgedAt,
-                ahead);
+                ahead,
+                ranked);
     }
 
     /** For staging: their ids and instants count from 0. */
@@ -169,7 +188,12 @@ public record Committed(
                     draft.instant,
                     parts.stream()
                             .map(part -> Objects.requireNonNull(part.keys()))
-                            .toList()));
+                            .toList(),
+                    null,
+                    ranked == null ? null : ranked.ignored()));
+        }
+        if (ranked != null) {
+            ranked.apply(draft);
         }
         if (staged != null) {
             staged.apply(draft);
@@ -192,5 +216,8 @@ public record Committed(
                 claim.requestId(),
                 after.files() - before.files(),
                 after.rows() - before.rows());
+        if (ranked != null) {
+            draft.noteIgnored(ranked.ignoredCount());
+        }
     }
 }

@@ -88,7 +88,13 @@ public final class Draft {
                 : Math.max(timeMillis, history.lastEntry().getValue().timeMillis());
         history = history.plus(
                 instant,
-                new Event(instant, time, kind, detail, fileCount, rows, time - timeMillis, caller, backupInstant));
+                new Event(instant, time, kind, detail, fileCount, rows, time - timeMillis, caller, backupInstant, 0));
+    }
+
+    /** Adds to the event that it has just noted. */
+    void noteIgnored(long writes) {
+        history = history.plus(
+                instant, Objects.requireNonNull(history.get(instant)).ignoring(writes));
     }
 
     void noteWrite(SnapshotTerms terms) {

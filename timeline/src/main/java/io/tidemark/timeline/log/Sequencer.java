@@ -50,6 +50,7 @@ public final class Sequencer implements AutoCloseable {
             @Nullable String caller,
             boolean joinsPrevious,
             Runnable premise,
+            Completion completion,
             CompletableFuture<Outcome> reply) {}
 
     /** A reply that waits for its batch to be durable. */
@@ -195,16 +196,21 @@ public final class Sequencer implements AutoCloseable {
 
     /** @param premise runs under the lock if the change is to be recorded, and refuses it by throwing */
     public CompletableFuture<Outcome> submit(Change change, Duration patience, Runnable premise) {
-        return submitTogether(List.of(change), patience, premise).getFirst();
+        return submit(change, patience, premise, Completion.NONE);
+    }
+
+    public CompletableFuture<Outcome> submit(
+            Change change, Duration patience, Runnable premise, Completion completion) {
+        return submitTogether(List.of(change), patience, premise, completion).getFirst();
     }
 
     /** As {@link #submit}, but in one batch, so that neither a reader nor a successor finds a state between these changes. */
     public List<CompletableFuture<Outcome>> submitTogether(List<Change> together, Duration patience) {
-        return submitTogether(together, patience, () -> {});
+        return submitTogether(together, patience, () -> {}, Completion.NONE);
     }
 
     private List<CompletableFuture<Outcome>> submitTogether(
-            List<Change> together, Duration patience, Runnable premise) {
+            List<Change> together, Duration patience, Runnable premise, Completion completion) {
         EncodedChange encoded = null;
         RuntimeException unreadable = null;
         try {
@@ -218,11 +224,12 @@ public final class Sequencer implements AutoCloseable {
         for (Change change : together) {
             requests.add(new Request(
                     change,
-                    together.size() == 1 ? encoded : null,
+                    together.size() == 1 && completion == Completion.NONE ? encoded : null,
                     unreadable,
                     Author.current(),
                     !requests.isEmpty(),
                     premise,
+                    completion,
                     new CompletableFuture<>()));
         }
         enqueue(requests, patience);
@@ -387,15 +394,17 @@ public final class Sequencer implements AutoCloseable {
                 Verdict verdict = StateMachine.decide(state, request.change());
                 if (verdict instanceof Verdict.Accepted) {
                     request.premise().run();
-                    timeline.log().checkWritable(state, request.change());
+                    Change change = request.completion().complete(request.change(), state);
+                    timeline.log().checkWritable(state, change);
                     if (request.unreadable() != null) {
                         throw request.unreadable();
                     }
-                    state = StateMachine.apply(state, request.change(), timeMillis, request.caller());
+                    state = StateMachine.apply(state, change, timeMillis, request.caller());
+                    request.completion().applied(state);
                     if (request.caller() != null) {
                         callers.put(changes.size(), request.caller());
                     }
-                    changes.add(request.change());
+                    changes.add(change);
                 }
                 long instant = verdict instanceof Verdict.AlreadyDone done ? done.instant() : state.instant();
                 TableState after = state;

@@ -1,6 +1,7 @@
 package io.tidemark.timeline.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.core.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param behindMillis how far its sequencer's clock was behind that time. Not stored when 0.
  * @param caller the name of the token that asked for it
  * @param backupInstant for a restore, the last instant before it. Those between the two name no state.
+ * @param ignored how many of a commit's rows and deletes came after a newer one of their key
  */
 public record Event(
         long instant,
@@ -20,7 +22,12 @@ public record Event(
         long rows,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long behindMillis,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String caller,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long backupInstant) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long backupInstant,
+        @Since(6) long ignored) {
+    public Event ignoring(long writes) {
+        return new Event(instant, timeMillis, kind, detail, files, rows, behindMillis, caller, backupInstant, writes);
+    }
+
     public enum Kind {
         CREATE,
         COMMIT,

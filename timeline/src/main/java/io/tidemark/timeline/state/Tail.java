@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.core.Since;
 import io.tidemark.format.tail.PartKeys;
+import io.tidemark.format.tail.Positions;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import org.pcollections.TreePMap;
  * @param foldedThrough with {@code foldedFileIds}, how far version 0.1.0 had brought the vectors of all files below that id
  * @param keysMoved when some commits' keys last went to other objects
  * @param source null if it is empty
+ * @param ranking null if it is empty
  */
 @JsonIgnoreProperties({"packs", "begunThrough"})
 public record Tail(
@@ -28,12 +30,30 @@ public record Tail(
         @JsonProperty("settledFileIds") long foldedFileIds,
         DeleteLog log,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Stamp keysMoved,
-        @Since(6) @Nullable SourceTail source) {
-    static final Tail EMPTY = new Tail(TreePMap.empty(), 0, 0, 0, DeleteLog.empty(0, 0), null, null);
+        @Since(6) @Nullable SourceTail source,
+        @Since(6) @Nullable Ranking ranking) {
+    static final Tail EMPTY = new Tail(TreePMap.empty(), 0, 0, 0, DeleteLog.empty(0, 0), null, null, null);
 
     public Tail {
         log = Objects.requireNonNullElse(log, DeleteLog.empty(foldedThrough, foldedFileIds));
         source = SourceTail.EMPTY.equals(source) ? null : source;
+        ranking = Ranking.EMPTY.equals(ranking) ? null : ranking;
+    }
+
+    public Ranking ranks() {
+        return Objects.requireNonNullElse(ranking, Ranking.EMPTY);
+    }
+
+    public Tail with(Ranking changed) {
+        return new Tail(commits, keyCount, foldedThrough, foldedFileIds, log, keysMoved, source, changed);
+    }
+
+    /** The rows of a file that were older than their keys' when they came, for as long as its commit is here. */
+    public Positions ignoredIn(DataFile file) {
+        return commits.get(file.addedAt()) instanceof TailCommit own
+                        && own.ignoredIn(file.part()) instanceof Positions late
+                ? late
+                : Positions.NONE;
     }
 
     public SourceTail ofSource() {
@@ -41,7 +61,7 @@ public record Tail(
     }
 
     public Tail with(SourceTail changed) {
-        return new Tail(commits, keyCount, foldedThrough, foldedFileIds, log, keysMoved, changed);
+        return new Tail(commits, keyCount, foldedThrough, foldedFileIds, log, keysMoved, changed, ranking);
     }
 
     /** The commits after one instant and up to another. */
@@ -89,7 +109,7 @@ public record Tail(
     }
 
     public Tail withCommits(TreePMap<Long, TailCommit> all, long theirKeys) {
-        return new Tail(all, theirKeys, foldedThrough, foldedFileIds, log, keysMoved, source);
+        return new Tail(all, theirKeys, foldedThrough, foldedFileIds, log, keysMoved, source, ranking);
     }
 
     /** Leaves out the commits that have left the tail meanwhile. */
@@ -98,7 +118,7 @@ public record Tail(
         for (TailCommit commit : moved) {
             all = all.containsKey(commit.instant()) ? all.plus(commit.instant(), commit) : all;
         }
-        return new Tail(all, keyCount, foldedThrough, foldedFileIds, log, now, source);
+        return new Tail(all, keyCount, foldedThrough, foldedFileIds, log, now, source, ranking);
     }
 
     /** Lets go of the commits that the log no longer needs. */
@@ -113,7 +133,8 @@ public record Tail(
                 foldedFileIds,
                 changed,
                 keysMoved,
-                ofSource().after(changed.keptAfter()));
+                ofSource().after(changed.keptAfter()),
+                ranking);
     }
 
     /** With no commit left, no round is needed to settle the files below an id through an instant. Folding goes only that far. */
@@ -124,7 +145,7 @@ public record Tail(
     }
 
     public Tail folded(long through, long fileIds) {
-        return new Tail(commits, keyCount, through, fileIds, log, keysMoved, source);
+        return new Tail(commits, keyCount, through, fileIds, log, keysMoved, source, ranking);
     }
 
     DataFile current(DataFile file) {

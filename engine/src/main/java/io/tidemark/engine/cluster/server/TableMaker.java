@@ -1,6 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cleanup.StagedTables;
@@ -72,6 +73,7 @@ record TableMaker(Host host, HostedTables tables) {
             throw ErrorCode.UNAVAILABLE.error("Cannot tell whether table '" + name + "' was created: its id is in use");
         }
         TableCreated creation = vacancy.creation(withFeatures(InputProperties.forNewTable(header)));
+        FeatureLevel.checkAllows(creation.header().level(), header.schema());
         // A table with nothing to do yet wakes at its home, unless this server is idle anyway.
         boolean here = host.candidacy().stands()
                 && (!first.isEmpty()

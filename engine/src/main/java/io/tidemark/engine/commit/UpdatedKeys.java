@@ -1,0 +1,204 @@
+package io.tidemark.engine.commit;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
+import io.tidemark.core.HeapRoom;
+import io.tidemark.engine.Storage;
+import io.tidemark.engine.columns.InputProperties;
+import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.engine.merge.MarkerSearch;
+import io.tidemark.format.key.KeyDigest;
+import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.part.KeysRef;
+import io.tidemark.format.part.OfferedPart;
+import io.tidemark.format.part.Omissions;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartSeries;
+import io.tidemark.format.part.PartToken;
+import io.tidemark.format.part.PartWriter;
+import io.tidemark.format.part.RankedKeys;
+import io.tidemark.format.part.Ranks;
+import io.tidemark.format.schema.Rank;
+import io.tidemark.format.schema.RowSize;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.timeline.state.FileSet;
+import io.tidemark.timeline.state.Marker;
+import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** The keys that a commit updates. It holds the commit's own writes to them, and reads the table's rows a batch at a time. */
+final class UpdatedKeys {
+    private static final int BYTES_PER_WRITE = 300;
+
+    /** Of rows as they are stored, which take a few times as much in memory. */
+    private static final long BYTES_PER_BATCH = Heap.OF_PROCESS.sizeOf(HeapAccount.ALL) / 128;
+
+    private static final long PART_BYTES = Math.min(256 << 20, Heap.OF_PROCESS.sizeOf(HeapAccount.ALL) / 16);
+
+    private final Leadership leader;
+    private final Storage node;
+    private final HeapRoom memory = new HeapRoom("the updates of one commit");
+    private final Map<KeyDigest, UpdatedKey> keys = new LinkedHashMap<>();
+    private final Map<Long, List<KeyDigest>> byHash = new HashMap<>();
+
+    /** @param schema the columns that the parts' omissions were worked out from */
+    UpdatedKeys(Leadership leader, List<OfferedPart> parts, Schema schema) {
+        this.leader = leader;
+        this.node = leader.term().node();
+        Map<OfferedPart, List<Object[]>> updates = new IdentityHashMap<>();
+        Function<Object[], byte[]> keyOf = LiveRows.encoderOf(schema.keyColumns(), schema.columns());
+        for (OfferedPart part : parts) {
+            if (part.updates()) {
+                List<Object[]> rows = new ArrayList<>();
+                rowsOf(part, schema).forEachRemaining(row -> {
+                    memory.take(BYTES_PER_WRITE + RowSize.of(row));
+                    rows.add(row);
+                    addKey(keyOf.apply(row));
+                });
+                updates.put(part, rows);
+            }
+        }
+        for (OfferedPart part : parts) {
+            node.scheduler().betweenSteps();
+            if (part.updates()) {
+                addRows(part, schema, Objects.requireNonNull(updates.get(part)).iterator());
+            } else if (part.part().keys() instanceof KeysRef own
+                    && !sharedWith(leader.hashesOf(own)).isEmpty()) {
+                if (part.part().data() == null) {
+                    addDeletes(part, own);
+                } else {
+                    addRows(part, schema, rowsOf(part, schema));
+                }
+            }
+        }
+    }
+
+    Set<KeyDigest> all() {
+        return keys.keySet();
+    }
+
+    Set<Long> hashes() {
+        return byHash.keySet();
+    }
+
+    /** Those that may be among the keys with these hashes. */
+    List<KeyDigest> sharedWith(long[] hashes) {
+        return Arrays.stream(hashes)
+                .mapToObj(byHash::get)
+                .filter(Objects::nonNull)
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Writes the rows that some of the keys end with, as a writer would have. Returns the tokens of those parts. */
+    List<PartToken> merge(Collection<KeyDigest> some) {
+        TableState state = leader.term().state();
+        FileSet.Totals live = state.files().live();
+        int batch =
+                Math.clamp(BYTES_PER_BATCH / (BYTES_PER_WRITE + live.bytes() / Math.max(1, live.rows())), 64, 1 << 18);
+        Iterator<Object[]> rows = Groups.ofSize(List.copyOf(some), batch).stream()
+                .flatMap(group -> mergeBatch(state.header(), group).stream())
+                .iterator();
+        if (!rows.hasNext()) {
+            return List.of();
+        }
+        String tokens = new PartSeries(
+                        state.spec(), PartKind.ROWS, rows, new HeapRoom("the rows that a commit updates"), PART_BYTES)
+                .write(new PartWriter(node.store(), node.scheduler()), new Omissions(Omissions.Said.NULL));
+        return PartSeries.split(List.of(tokens)).stream().map(PartToken::parse).toList();
+    }
+
+    private List<Object[]> mergeBatch(TableHeader table, List<KeyDigest> batch) {
+        node.scheduler().betweenSteps();
+        Map<KeyDigest, Object[]> stored = new HashMap<>();
+        new LiveRows(leader, () -> {})
+                .find(
+                        batch.size(),
+                        encoded -> batch.forEach(key -> encoded.accept(get(key).encoded)),
+                        table.schema().columns(),
+                        stored::put);
+        Map<KeyDigest, Long> markers = table.schema().ranked() ? markersOf(batch) : Map.of();
+        return batch.stream()
+                .flatMap(key -> get(key).merge(table, stored.get(key), markers.getOrDefault(key, Rank.LEAST)).stream())
+                .toList();
+    }
+
+    private Map<KeyDigest, Long> markersOf(List<KeyDigest> batch) {
+        Map<KeyDigest, Long> least = new LinkedHashMap<>();
+        batch.forEach(key -> least.put(key, get(key).leastRank()));
+        try {
+            return new MarkerSearch(node, leader.term().state().tail().ranks())
+                    .newerThan(least).stream()
+                            .collect(Collectors.toMap(
+                                    marker -> new KeyDigest(marker.high(), marker.low()), Marker::rank, Math::max));
+        } catch (DamagedObjectException lostOrMerged) {
+            throw LiveRows.unread(lostOrMerged);
+        }
+    }
+
+    private UpdatedKey get(KeyDigest key) {
+        return Objects.requireNonNull(keys.get(key));
+    }
+
+    private void addKey(byte[] encoded) {
+        KeyDigest digest = KeyDigest.of(encoded, 0, encoded.length);
+        if (keys.putIfAbsent(digest, new UpdatedKey(encoded)) == null) {
+            byHash.computeIfAbsent(KeyHash.of(encoded), _ -> new ArrayList<>(1)).add(digest);
+        }
+    }
+
+    private Iterator<Object[]> rowsOf(OfferedPart part, Schema schema) {
+        return node.parquet().open(Objects.requireNonNull(part.part().data())).rows(PartKind.UPDATES.columns(schema));
+    }
+
+    private void addRows(OfferedPart part, Schema schema, Iterator<Object[]> rows) {
+        Function<Object[], byte[]> keyOf = LiveRows.encoderOf(schema.keyColumns(), schema.columns());
+        boolean guarded = InputProperties.guardsValues(
+                leader.term().state().header(), part.omissions().said());
+        UpdatedKey.Kind kind = part.updates() ? UpdatedKey.Kind.UPDATE : UpdatedKey.Kind.ROW;
+        Map<Set<Integer>, Set<Integer>> shared = new HashMap<>();
+        for (int position = 0; rows.hasNext(); position++) {
+            Object[] row = rows.next();
+            byte[] encoded = keyOf.apply(row);
+            if (keys.get(KeyDigest.of(encoded, 0, encoded.length)) instanceof UpdatedKey key) {
+                memory.take(part.updates() ? 0 : BYTES_PER_WRITE + RowSize.of(row));
+                Set<Integer> leftOut = shared.computeIfAbsent(part.omissions().of(position), same -> same);
+                key.add(new UpdatedKey.Write(kind, UpdatedKey.rankOf(schema, row), row, leftOut, guarded));
+            }
+        }
+    }
+
+    private void addDeletes(OfferedPart part, KeysRef deleted) {
+        Ranks ranks = part.ranked() instanceof RankedKeys ranked ? ranked.ranks() : null;
+        Readers.of(node).keySets().forEachDigest(deleted, 0, deleted.count(), (position, _, digest) -> {
+            if (keys.get(digest) instanceof UpdatedKey key) {
+                key.add(
+                        ranks == null || ranks.unranked().contains(position)
+                                ? new UpdatedKey.Write(
+                                        UpdatedKey.Kind.DELETE, Long.MAX_VALUE, new Object[0], Set.of(), false)
+                                : new UpdatedKey.Write(
+                                        UpdatedKey.Kind.RANKED_DELETE,
+                                        ranks.values()[position],
+                                        new Object[0],
+                                        Set.of(),
+                                        false));
+            }
+        });
+    }
+}

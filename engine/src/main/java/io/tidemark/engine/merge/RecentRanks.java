@@ -1,0 +1,182 @@
+package io.tidemark.engine.merge;
+
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ranks of the live rows that are newest, so that a write which is about on time needs no read of the table. The lowest ranks
+ * give way first, so a row from a clock that is years ahead costs one entry. Of every other key it knows a bound.
+ */
+final class RecentRanks implements AutoCloseable {
+    /** Growing or thinning one takes under a millisecond. */
+    private static final int SLOTS_PER_SHARD = 1 << 14;
+
+    private static final int LEAST_SLOTS = 4;
+    private static final int WORDS = 3;
+
+    private final Heap.Claim memory;
+    private final @Nullable Shard[] shards;
+    private final int mostSlots;
+    private long firstFloor;
+    private boolean closed;
+
+    /** @param greatest of all the rows that it will not be told of */
+    RecentRanks(Heap heap, long mostKeys, long greatest) {
+        long slots = Math.max(LEAST_SLOTS, mostKeys + mostKeys / 3);
+        this.memory = heap.claim(HeapAccount.RECENT_RANKS);
+        this.shards = new Shard[Math.clamp(slots / SLOTS_PER_SHARD, 1, 1 << 12)];
+        this.mostSlots = Math.clamp(slots / shards.length, LEAST_SLOTS, 1 << 24);
+        this.firstFloor = greatest;
+    }
+
+    /**
+     * Sets the rank of each key's live row, where that makes a difference to its writes. Notes the keys of which only the table
+     * can tell.
+     */
+    synchronized void recall(CommitWrites writes, int fromKey, int toKey, long[] rows, BitSet unknown) {
+        DigestTable keys = writes.keys();
+        for (int key = fromKey; key < toKey; key++) {
+            Shard shard = shardOf(keys.high(key));
+            int slot = shard.slotOf(keys.high(key), keys.low(key));
+            long bound = shard.has(slot) ? shard.rank(slot) : shard.floor;
+            if (bound > writes.unaffectedByRowsUpTo(key)) {
+                if (shard.exact.get(slot)) {
+                    rows[key] = bound;
+                } else {
+                    unknown.set(key);
+                }
+            }
+        }
+    }
+
+    /** Takes the ranks that a commit has left for those of these keys that it wrote. */
+    synchronized void note(DigestTable keys, int fromKey, int toKey, BitSet written, long[] rows) {
+        for (int key = fromKey; key < toKey && !closed; key++) {
+            if (written.get(key)) {
+                Shard shard = shardOf(keys.high(key));
+                if (shard.isFull()) {
+                    makeRoom(shard);
+                }
+                shard.put(keys.high(key), keys.low(key), rows[key], true);
+            }
+        }
+    }
+
+    /** Any row may have been deleted, so its rank is only a bound from now on. */
+    synchronized void doubt() {
+        Arrays.stream(shards).filter(Objects::nonNull).forEach(shard -> shard.exact.clear());
+    }
+
+    synchronized void forget(long greatest) {
+        Arrays.fill(shards, null);
+        memory.close();
+        firstFloor = greatest;
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        forget(Long.MAX_VALUE);
+    }
+
+    private Shard shardOf(long high) {
+        int number = (int) Math.unsignedMultiplyHigh(high, shards.length);
+        Shard shard = shards[number];
+        if (shard == null) {
+            shard = new Shard(firstFloor);
+            shards[number] = shard;
+        }
+        return shard;
+    }
+
+    private void makeRoom(Shard shard) {
+        int larger = Math.min(mostSlots, 2 * shard.slots());
+        long moreBytes = (long) (larger - shard.slots()) * WORDS * Long.BYTES;
+        if (moreBytes > 0 && memory.raiseTo(memory.bytes() + moreBytes, 0)) {
+            shard.rebuild(larger, _ -> true);
+        } else {
+            long cut = shard.lowRank();
+            shard.floor = Math.max(shard.floor, cut);
+            shard.rebuild(shard.slots(), rank -> rank > cut);
+        }
+    }
+
+    /** A hash table whose entries are a digest's halves and a rank. */
+    private static final class Shard {
+        private static final int SAMPLES = 64;
+
+        /** No row whose key it lacks has a greater rank. */
+        long floor;
+
+        BitSet exact = new BitSet();
+        private long[] words = new long[LEAST_SLOTS * WORDS];
+        private int count;
+
+        Shard(long floor) {
+            this.floor = floor;
+        }
+
+        int slots() {
+            return words.length / WORDS;
+        }
+
+        boolean isFull() {
+            return count >= slots() - slots() / 4;
+        }
+
+        boolean has(int slot) {
+            return (words[slot * WORDS] | words[slot * WORDS + 1]) != 0;
+        }
+
+        long rank(int slot) {
+            return words[slot * WORDS + 2];
+        }
+
+        int slotOf(long high, long low) {
+            int slot = (int) Math.unsignedMultiplyHigh(low, slots());
+            while (has(slot) && (words[slot * WORDS] != high || words[slot * WORDS + 1] != low)) {
+                slot = slot + 1 == slots() ? 0 : slot + 1;
+            }
+            return slot;
+        }
+
+        void put(long high, long low, long rank, boolean isExact) {
+            int slot = slotOf(high, low);
+            count += has(slot) ? 0 : 1;
+            words[slot * WORDS] = high;
+            words[slot * WORDS + 1] = low;
+            words[slot * WORDS + 2] = rank;
+            exact.set(slot, isExact);
+        }
+
+        /** About a quarter of the entries have at most this rank. */
+        long lowRank() {
+            long[] some = IntStream.range(0, slots())
+                    .filter(this::has)
+                    .limit(SAMPLES)
+                    .mapToLong(this::rank)
+                    .sorted()
+                    .toArray();
+            return some[some.length / 4];
+        }
+
+        void rebuild(int slots, LongPredicate keeps) {
+            long[] old = words;
+            BitSet wereExact = exact;
+            words = new long[slots * WORDS];
+            exact = new BitSet(slots);
+            count = 0;
+            for (int at = 0; at < old.length; at += WORDS) {
+                if ((old[at] | old[at + 1]) != 0 && keeps.test(old[at + 2])) {
+                    put(old[at], old[at + 1], old[at + 2], wereExact.get(at / WORDS));
+                }
+            }
+        }
+    }
+}
