@@ -33,7 +33,7 @@ case $part in
   store)
     flags=(--listen "$host:9000")
     [[ $host == "$main" ]] || flags+=(--dealer "$main:9000")
-    TIDEMARK_JAVA_OPTS="-XX:+UseParallelGC -Xmn400m -Xmx1500m -Djdk.nio.maxCachedBufferSize=1048576 ${TIDEMARK_JAVA_OPTS:-}" \
+    TIDEMARK_JAVA_OPTS="-XX:+UseParallelGC -XX:+UseTransparentHugePages -Xmn400m -Xmx1500m -Djdk.nio.maxCachedBufferSize=1048576 ${TIDEMARK_JAVA_OPTS:-}" \
       exec "$here/../../bin/tidemark" bench share "${flags[@]}" "$@"
     ;;
   clear) exec curl --silent --fail --output /dev/null "http://$host:9001/clear" ;;
