@@ -123,6 +123,9 @@ final class CustomerCommand implements Callable<Integer> {
     @Option(names = "--lookup-seconds", description = "Lookups after the builds. Default: ${DEFAULT-VALUE}.")
     int lookupSeconds = 20;
 
+    @Option(names = "--lookup-rate", description = "At 1, the default, ten keys and one postcode a second.")
+    double lookupRate = 1;
+
     @Option(
             names = "--most-ingest-seconds",
             description = "Writers stop then, even if the job has not ended. Default: ${DEFAULT-VALUE}.")
@@ -133,8 +136,9 @@ final class CustomerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        if (!(rate > 0) || upkeepSeconds < 1 || (prefixReads != null && prefixReads < 1)) {
-            throw ErrorCode.INVALID.error("Invalid --rate, --upkeep-seconds or --prefix-reads: each must be above 0");
+        if (!(rate > 0) || !(lookupRate > 0) || upkeepSeconds < 1 || (prefixReads != null && prefixReads < 1)) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid --rate, --lookup-rate, --upkeep-seconds or --prefix-reads: each must be above 0");
         }
         if (shareStores.isEmpty() == rigOptions.servesOtherMachines()) {
             throw ErrorCode.INVALID.error("A run on several machines needs --share, --listen and --url together");
@@ -176,7 +180,7 @@ final class CustomerCommand implements Callable<Integer> {
                 Duration.ofSeconds(mostIngestSeconds));
         try (Rig rig = new Rig(rigOptions, console, s3);
                 CustomerJob job = new CustomerJob(
-                        rig, s3, shares, lake, workload, times, new CustomerJob.Reads(covered, noWorker))) {
+                        rig, s3, shares, lake, workload, times, new CustomerJob.Reads(covered, noWorker, lookupRate))) {
             int reads = prefixReads != null ? prefixReads : ImitatedS3.READS_PER_PREFIX * rig.cores() / CUSTOMER_CORES;
             // What writers add is read in proportion to their commits, and not to the cluster's size.
             int laterReads = Math.max(

@@ -46,9 +46,11 @@ public final class Lake {
         SOURCE_METADATA,
         CLUSTER_STORE;
 
-        /** @param path the bucket and the key, each after a slash */
+        /** @param path the bucket and the key, each after a slash. A cluster's deletions name only the bucket. */
         public static Part of(String path) {
-            if (!path.startsWith("/" + ImitatedS3.LAKE) || path.contains(CLUSTER_FOLDERS)) {
+            if (!path.startsWith("/" + ImitatedS3.LAKE)
+                    || path.contains(CLUSTER_FOLDERS)
+                    || path.lastIndexOf('/') == 0) {
                 return CLUSTER_STORE;
             }
             if (path.contains("/" + METADATA)) {

@@ -81,8 +81,9 @@ public final class CustomerJob implements AutoCloseable {
     /**
      * @param covered the indexes include the columns that lookups ask for
      * @param withNoWorker all are killed when the indexes are ready, and come back when the lookups end
+     * @param rate scales the lookups of a second
      */
-    public record Reads(boolean covered, boolean withNoWorker) {}
+    public record Reads(boolean covered, boolean withNoWorker, double rate) {}
 
     /**
      * @param retried how often the client gave up, so that its writer had to call again
@@ -435,7 +436,7 @@ public final class CustomerJob implements AutoCloseable {
         Window cold = Window.since(start);
         Runnable stop = lookups.start(
                 scheduler,
-                kind == both.getFirst() ? KEYS_PER_SECOND : POSTCODES_PER_SECOND,
+                reads.rate() * (kind == both.getFirst() ? KEYS_PER_SECOND : POSTCODES_PER_SECOND),
                 () -> trial.questions().next(kind),
                 trial.questions());
         scheduler.await(enough);
