@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 
 /** Intersects and unites the addresses of several indexes, a window at a time. */
-record CombinedFinder(TableView view, IndexSearch search, Map<Probe, CandidateFinder> finders)
+record CombinedFinder(TableView view, AddressSearch search, Map<Probe, CandidateFinder> finders)
         implements AddressFinder {
     /** Each level of a filter may hold two windows. */
     private static final int MOST_ADDRESSES_OF_A_PART = 1 << 19;
@@ -22,15 +22,15 @@ record CombinedFinder(TableView view, IndexSearch search, Map<Probe, CandidateFi
         fill(search, window);
     }
 
-    private void fill(IndexSearch part, AddressWindow window) {
+    private void fill(AddressSearch part, AddressWindow window) {
         switch (part) {
             case Probe probe -> Objects.requireNonNull(finders.get(probe)).fill(window);
-            case IndexSearch.Union union -> union.parts().forEach(alternative -> fill(alternative, window));
-            case IndexSearch.Intersection intersection -> intersect(intersection.parts(), window);
+            case AddressSearch.Union union -> union.parts().forEach(alternative -> fill(alternative, window));
+            case AddressSearch.Intersection intersection -> intersect(intersection.parts(), window);
         }
     }
 
-    private void intersect(List<IndexSearch> parts, AddressWindow window) {
+    private void intersect(List<AddressSearch> parts, AddressWindow window) {
         AddressWindow common = window.emptyCopy(MOST_ADDRESSES_OF_A_PART);
         fill(parts.getFirst(), common);
         long[] addresses = common.finish();

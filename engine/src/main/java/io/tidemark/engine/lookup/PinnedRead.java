@@ -95,7 +95,7 @@ public final class PinnedRead {
     }
 
     /** In address order. Only for a single probe does it drop the rows that just share a hash. */
-    public RowStream search(IndexSearch search, List<Column> columns, long after, long limit) {
+    public RowStream search(AddressSearch search, List<Column> columns, long after, long limit) {
         if (search instanceof Probe probe) {
             return lookUp(probe, at(after), false, columns, limit);
         }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** A condition on a ready index of some state. */
-public record Probe(Index index, Condition condition) implements IndexSearch {
+public record Probe(Index index, Condition condition) implements AddressSearch {
     /** Whether a lookup of these columns reads no data file. */
     public boolean covers(Schema schema, List<Column> columns) {
         return index.spec().covering() && AskedColumns.isCovered(index.spec(), schema, columns);

@@ -1,8 +1,8 @@
 package io.tidemark.engine.query;
 
 import io.tidemark.core.HeapAccount;
+import io.tidemark.engine.lookup.AddressSearch;
 import io.tidemark.engine.lookup.Condition;
-import io.tidemark.engine.lookup.IndexSearch;
 import io.tidemark.engine.lookup.PinnedRead;
 import io.tidemark.engine.lookup.Probe;
 import io.tidemark.engine.plan.Filter;
@@ -141,12 +141,12 @@ final class IndexChoice {
             provenAlone &= part.proven().containsAll(alternative.conjuncts());
             provenInCompany &= part.provenInCompany().containsAll(alternative.conjuncts());
         }
-        List<IndexSearch> searches = joinedByIndex(parts);
+        List<AddressSearch> searches = joinedByIndex(parts);
         if (searches.size() > 1 || parts.size() > FEW_ALTERNATIVES) {
             memory.forSearch(keyBytes);
         }
         return Optional.of(new Narrowing(
-                searches.size() == 1 ? searches.getFirst() : new IndexSearch.Union(searches),
+                searches.size() == 1 ? searches.getFirst() : new AddressSearch.Union(searches),
                 Set.of(any),
                 (searches.size() == 1 ? provenAlone : provenInCompany) ? Set.of(any) : Set.of(),
                 once(() -> carefully
@@ -154,15 +154,15 @@ final class IndexChoice {
                                 .mapToLong(part -> part.rows().getAsLong())
                                 .sum()
                         : searches.stream()
-                                .flatMap(IndexSearch::probes)
+                                .flatMap(AddressSearch::probes)
                                 .mapToLong(read::estimate)
                                 .sum())));
     }
 
     /** Alternatives that one index answers share a search. */
-    private List<IndexSearch> joinedByIndex(List<Narrowing> parts) {
+    private List<AddressSearch> joinedByIndex(List<Narrowing> parts) {
         Map<Long, List<KeyRange>> ranges = new TreeMap<>();
-        List<IndexSearch> searches = new ArrayList<>();
+        List<AddressSearch> searches = new ArrayList<>();
         for (Narrowing part : parts) {
             if (part.search() instanceof Probe probe) {
                 ranges.computeIfAbsent(probe.index().id(), _ -> new ArrayList<>())
@@ -223,7 +223,7 @@ final class IndexChoice {
                 return Optional.of(option);
             }
         }
-        if (best.search() instanceof IndexSearch.Intersection) {
+        if (best.search() instanceof AddressSearch.Intersection) {
             memory.forSearch(keyBytes);
         }
         return Optional.of(best);
@@ -245,13 +245,15 @@ final class IndexChoice {
 
     /** It takes the two for independent. */
     private Narrowing intersected(Narrowing first, Narrowing second) {
-        List<IndexSearch> parts = new ArrayList<>(
-                first.search() instanceof IndexSearch.Intersection earlier ? earlier.parts() : List.of(first.search()));
+        List<AddressSearch> parts = new ArrayList<>(
+                first.search() instanceof AddressSearch.Intersection earlier
+                        ? earlier.parts()
+                        : List.of(first.search()));
         parts.add(second.search());
         double share = Math.min(1, (double) second.rows().getAsLong() / rowsOfTable());
         long rows = (long) Math.ceil(first.rows().getAsLong() * share);
         return new Narrowing(
-                new IndexSearch.Intersection(parts),
+                new AddressSearch.Intersection(parts),
                 union(first.answered(), second.answered()),
                 union(first.provenInCompany(), second.provenInCompany()),
                 () -> rows);

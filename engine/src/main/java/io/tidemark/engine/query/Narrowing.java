@@ -1,6 +1,6 @@
 package io.tidemark.engine.query;
 
-import io.tidemark.engine.lookup.IndexSearch;
+import io.tidemark.engine.lookup.AddressSearch;
 import io.tidemark.engine.lookup.Probe;
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.format.run.Layout;
@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  * @param proven those of them that each of its rows meets
  * @param rows about how many it finds. The first call reads the indexes.
  */
-record Narrowing(IndexSearch search, Set<Filter> answered, Set<Filter> proven, LongSupplier rows) {
+record Narrowing(AddressSearch search, Set<Filter> answered, Set<Filter> proven, LongSupplier rows) {
     /** Beside other searches, nothing drops the rows that only share a hash. */
     Set<Filter> provenInCompany() {
         return search instanceof Probe probe && probe.index().spec().layout() == Layout.HASH ? Set.of() : proven;
@@ -37,15 +37,15 @@ record Narrowing(IndexSearch search, Set<Filter> answered, Set<Filter> proven, L
         return search instanceof Probe probe && (probe.covers(schema, read) || probe.coversInOrder(schema, read));
     }
 
-    static String describe(IndexSearch search) {
+    static String describe(AddressSearch search) {
         return switch (search) {
             case Probe probe -> "'" + probe.index().name() + "'";
-            case IndexSearch.Intersection all -> describe(all.parts(), " and ");
-            case IndexSearch.Union any -> describe(any.parts(), " or ");
+            case AddressSearch.Intersection all -> describe(all.parts(), " and ");
+            case AddressSearch.Union any -> describe(any.parts(), " or ");
         };
     }
 
-    private static String describe(List<IndexSearch> parts, String word) {
+    private static String describe(List<AddressSearch> parts, String word) {
         return parts.stream().map(Narrowing::describe).distinct().collect(Collectors.joining(word, "(", ")"));
     }
 }

@@ -1,14 +1,12 @@
 package io.tidemark.engine.query;
 
-import java.nio.file.Path;
-
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Address;
+import io.tidemark.engine.lookup.AddressSearch;
 import io.tidemark.engine.lookup.Condition;
-import io.tidemark.engine.lookup.IndexSearch;
 import io.tidemark.engine.lookup.PinnedRead;
 import io.tidemark.engine.lookup.Probe;
 import io.tidemark.engine.lookup.ReadOptions;
@@ -332,7 +330,7 @@ final class QueryPlanner {
 
     /** A filter's rows, with some columns and then those that their test needs. They can be read more than once. */
     private final class Matches {
-        private final @Nullable IndexSearch search;
+        private final @Nullable AddressSearch search;
         private final Filter rest;
         private final List<Column> columns;
         private final LongPredicate files;

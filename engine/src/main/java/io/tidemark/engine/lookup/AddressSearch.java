@@ -4,21 +4,21 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Addresses that indexes give with no fetch of a row. Dead rows have some too, as do those that only share a hash. */
-public sealed interface IndexSearch permits Probe, IndexSearch.Intersection, IndexSearch.Union {
+public sealed interface AddressSearch permits Probe, AddressSearch.Intersection, AddressSearch.Union {
     Stream<Probe> probes();
 
     /** Only the first part's addresses are held, so it should have the fewest. */
-    record Intersection(List<IndexSearch> parts) implements IndexSearch {
+    record Intersection(List<AddressSearch> parts) implements AddressSearch {
         @Override
         public Stream<Probe> probes() {
-            return parts.stream().flatMap(IndexSearch::probes);
+            return parts.stream().flatMap(AddressSearch::probes);
         }
     }
 
-    record Union(List<IndexSearch> parts) implements IndexSearch {
+    record Union(List<AddressSearch> parts) implements AddressSearch {
         @Override
         public Stream<Probe> probes() {
-            return parts.stream().flatMap(IndexSearch::probes);
+            return parts.stream().flatMap(AddressSearch::probes);
         }
     }
 }
