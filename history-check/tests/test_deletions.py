@@ -11,7 +11,7 @@ from historycheck.record import Call, Row
 BEFORE, EARLY, LATE, OTHER = ("a", 0, "E1"), ("b", 0, "E1"), ("c", 0, "E1"), ("d", 0, "N1")
 
 
-def passes(*left: Row) -> bool:
+def passes(*left: Row, postcode: str = "E1", loaded: int = 9) -> bool:
     """Two of the commits run beside the deletion."""
     calls = []
     for instant, rows in enumerate([[BEFORE, OTHER], [EARLY], [LATE]], 1):
@@ -20,9 +20,10 @@ def passes(*left: Row) -> bool:
         calls.append(Call("upload", "t", "s", 0, 1, content, 200, {"part": part}))
         request = {"request_id": part, "parts": [part]}
         calls.append(Call("commit", "t", "s", time, time + 1, request, 200, {"instant": instant}))
-    deletion = {"request_id": "d", "column": "postcode", "equals": "E1"}
+    deletion = {"request_id": "d", "column": "postcode", "equals": postcode}
     calls.append(Call("delete", "t", "s", 3.5, 8, deletion, 200, {"instant": 9}))
     calls.append(Call("scan", "t", "s", 9, 10, {"at": 9}, 200, {"instant": 9, "rows": list(left)}))
+    calls.append(Call("query", "t", "pyiceberg", 9, 10, {}, 200, {"instant": loaded}))
     seen = HighWater((call.reply["instant"], call) for call in calls if "instant" in call.reply)
     verdict = Verdict()
     judge_deletions({"key": ["id"]}, calls, gather_commits(calls), seen, verdict)
@@ -41,3 +42,7 @@ class DeletionsTest(unittest.TestCase):
 
     def test_another_row_must_stay(self) -> None:
         self.assertFalse(passes(EARLY, LATE))
+
+    def test_a_later_load_has_it_unless_it_matched_nothing(self) -> None:
+        self.assertFalse(passes(OTHER, loaded=3))
+        self.assertTrue(passes(BEFORE, EARLY, LATE, OTHER, postcode="W2", loaded=3))

@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 
 from ..record import Call, Json, Row
 from .commits import Commit
+from .instants import judge_loads
 from .keys import row_matcher
 from .model import Model
 from .order import HighWater
@@ -40,6 +41,8 @@ def judge_deletions(
             wanted, got = Counter(model.select(lambda row: True)), Counter[Row](scan.reply["rows"])
             evidence = "lacks", list(wanted - got)[:2], "and has too many:", list(got - wanted)[:2]
             verdict.require(Promise.DURABLE, wanted == got, scan, *evidence)
+    fruitful = [call for call in calls if call.kind == "delete" and call.ok and killed[call.reply["instant"]]]
+    judge_loads(calls, fruitful, verdict)
     return killed
 
 

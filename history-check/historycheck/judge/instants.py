@@ -22,10 +22,12 @@ def judge_freshness(calls: list[Call], seen: HighWater, timeline: Timeline, verd
                 Promise.FRESH, instant >= known, call, "read instant", instant, "after", witness, "saw", known
             )
         verdict.require(Promise.FRESH, call.reply.get("header_instant", instant) == instant, call, "names two instants")
-    # Only a change of rows is sure to make a snapshot.
-    changed = HighWater(
-        (call.reply["instant"], call) for call in calls if call.ok and call.kind in ("commit", "delete")
-    )
+    judge_loads(calls, [call for call in calls if call.ok and call.kind == "commit"], verdict)
+
+
+def judge_loads(calls: list[Call], changes: list[Call], verdict: Verdict) -> None:
+    """An Iceberg client's load shows these changes of rows. Nothing else is sure to make a snapshot."""
+    changed = HighWater((call.reply["instant"], call) for call in changes)
     for call in calls:
         if call.kind == "query" and call.ok and not call.reads_the_past:
             known, witness = changed.before(call.start)
