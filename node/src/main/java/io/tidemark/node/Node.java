@@ -226,6 +226,7 @@ public final class Node implements AutoCloseable {
                 SharedCacheStore shared = new SharedCacheStore(store, disk, url, transport, scheduler);
                 stops.push(shared::close);
                 routes.add(shared.route(followed));
+                routes.add(shared.erasureRoute());
                 store = shared;
             } else {
                 stops.push(disk::close);

@@ -153,6 +153,9 @@ public interface ObjectStore extends AutoCloseable {
         return List.of();
     }
 
+    /** Has the disk caches in front of this store erase what they have of objects that are gone. One that is out of reach does so within a day. */
+    default void eraseCachedIfDeleted() {}
+
     /** The absolute URI under which other programs find an object or a folder. */
     default String uriOf(String location) {
         return location;

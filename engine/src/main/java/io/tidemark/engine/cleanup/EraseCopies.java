@@ -5,12 +5,13 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.part.TablePaths;
 
-/** Has a worker erase its copies of a table's deleted runs. One that misses this does so by itself, when it starts and each minute. */
+/** Has a worker erase its copies of a table's deleted runs, and what its disk cache has of deleted objects. One that misses this does so by itself later. */
 @Since(6)
 public record EraseCopies(TablePaths table) implements Task<Boolean> {
     @Override
     public Boolean run(NodeContext node) {
         node.indexCopies().eraseDeleted(node.store(), table.root());
+        node.store().eraseCachedIfDeleted();
         return true;
     }
 

@@ -99,30 +99,50 @@ record EntryErasure(Term term, TableState state, Index index, Run run, Effort ef
 
     /** The rows that a recorded merge leaves out and its inputs still have, in the ordinals of its output. */
     static Slice storeMask(Term term, Job job, Merge merge, Coverage coverage) {
-        Run merged = Run.merged(merge.runsIn(coverage), List.of());
+        RowMask mask = new RowMask();
+        forRowsToLeaveOut(
+                term,
+                job.snapshot(),
+                coverage,
+                Run.merged(merge.runsIn(coverage), List.of()),
+                merge.erasing(),
+                mask::add);
+        return store(term, job, mask);
+    }
+
+    /** Gives, for each file with rows that are to lose their entries now, the ordinal of its first row and their positions. */
+    static void forRowsToLeaveOut(
+            Term term,
+            TableState state,
+            Coverage coverage,
+            Run run,
+            Map<Long, ErasedEntries> erasing,
+            BiConsumer<Long, RoaringBitmap> action) {
         Map<Long, Long> starts = new TreeMap<>();
         List<DataFile> files = new ArrayList<>();
         long start = 0;
-        for (int i = 0; i < merged.fileIds().length; start += merged.fileRows()[i++]) {
-            long id = merged.fileIds()[i];
-            if (merge.erasing().get(id) instanceof ErasedEntries after
+        for (int i = 0; i < run.fileIds().length; start += run.fileRows()[i++]) {
+            long id = run.fileIds()[i];
+            if (erasing.get(id) instanceof ErasedEntries after
                     && !(coverage.erasedOf(id) instanceof ErasedEntries before && before.through() == after.through())
-                    && job.snapshot().retains(id)) {
+                    && state.retains(id)) {
                 starts.put(id, start);
-                files.add(Objects.requireNonNull(job.snapshot().file(id)));
+                files.add(Objects.requireNonNull(state.file(id)));
             }
         }
-        RowMask mask = new RowMask();
         for (List<DataFile> group : groupsOf(term, files)) {
             forEachVector(term, group, (file, vector) -> {
                 RoaringBitmap rows = vector.deadAt(
-                        Objects.requireNonNull(merge.erasing().get(file.id())).through());
+                        Objects.requireNonNull(erasing.get(file.id())).through());
                 if (coverage.erasedOf(file.id()) instanceof ErasedEntries before) {
                     rows.andNot(vector.deadAt(before.through()));
                 }
-                mask.add(Objects.requireNonNull(starts.get(file.id())), rows);
+                action.accept(Objects.requireNonNull(starts.get(file.id())), rows);
             });
         }
+    }
+
+    static Slice store(Term term, Job job, RowMask mask) {
         byte[] bytes = mask.encode();
         String location = job.output().names(term.node(), "mask").get();
         term.node().store().put(location, bytes);

@@ -35,7 +35,12 @@ public final class IndexJobs {
     }
 
     public void purgeRuns(Effort effort) {
-        all().forEach(jobs -> jobs.runs().purge(effort));
+        List<RunUpkeep> indexes = all().stream().map(Jobs::runs).toList();
+        if (effort == Effort.PURGE) {
+            new IndexPurge(term, indexes).run();
+        } else {
+            indexes.forEach(runs -> runs.purge(effort, _ -> false));
+        }
     }
 
     private synchronized void followIndexes() {

@@ -34,6 +34,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -124,9 +125,12 @@ public final class RunUpkeep {
     /**
      * Returns once no run is worth rewriting for its dead entries. In the background a large rewrite is only recorded, and
      * left to {@link #startMerges}, since cleanup deletes nothing while it waits here.
+     *
+     * @param keepsExpired whether a run's entries of expired files are no reason to rewrite it
      */
-    void purge(Effort effort) {
+    void purge(Effort effort, Predicate<StoredRun> keepsExpired) {
         TableState state = term.state();
+        Predicate<StoredRun> hasExpired = stored -> worthPurging(state, stored, effort) && !keepsExpired.test(stored);
 
         if (effort != Effort.BACKGROUND) {
             // A merge in flight may have begun before the files expired.
@@ -141,11 +145,10 @@ public final class RunUpkeep {
         do {
             TableState now = term.state();
             List<StoredRun> due = idleRuns(now).stream()
-                    .filter(stored -> worthPurging(state, stored, effort)
+                    .filter(stored -> hasExpired.test(stored)
                             || erasureOf(now, stored, effort).isDue())
                     .toList();
-            erased = term.scheduler()
-                    .map(due, 8, stored -> rewrite(now, stored, worthPurging(state, stored, effort), effort));
+            erased = term.scheduler().map(due, 8, stored -> rewrite(now, stored, hasExpired.test(stored), effort));
         } while (effort == Effort.PURGE && erased.contains(true));
     }
 
@@ -155,6 +158,12 @@ public final class RunUpkeep {
         if (!hasExpired && erasing.isEmpty()) {
             return false;
         }
+        if (effort == Effort.PURGE
+                && !hasExpired
+                && RunSieve.suits(state, state.index(index.id()), stored)
+                && sift(stored, sieve -> sieve.eraseDeadRows(state, erasing))) {
+            return true;
+        }
         if (claim(List.of(stored))) {
             rewriteClaimed(stored, erasing, effort);
         } else if (effort != Effort.BACKGROUND) {
@@ -163,6 +172,28 @@ public final class RunUpkeep {
         return !erasing.isEmpty()
                 && !(term.state().indexes().get(index.id()) instanceof Index current
                         && current.coverage().runs().containsKey(stored.id()));
+    }
+
+    /** Returns false if the run is busy, or the sieve has declined. */
+    boolean sift(StoredRun stored, Predicate<RunSieve> step) {
+        if (!claim(List.of(stored))) {
+            return false;
+        }
+        try {
+            return step.test(new RunSieve(term, index, stored));
+        } finally {
+            release(List.of(stored.id()));
+        }
+    }
+
+    private void release(List<Long> ids) {
+        ids.forEach(merging::remove);
+        consideredRuns = -1;
+        term.changes().raise();
+    }
+
+    long indexId() {
+        return index.id();
     }
 
     /** Only the vectors tell whether a dead row has left the retention, so the background does not read them in each round. */
@@ -217,8 +248,11 @@ public final class RunUpkeep {
         }
     }
 
+    /** Apart from those that a purge has found to repeat a retained row's, if no file has expired since. */
     public static boolean hasExpiredEntries(TableState state, Index index) {
-        return index.coverage().runs().values().stream().anyMatch(stored -> RunIds.deadRows(state, stored.run()) > 0);
+        return index.coverage().runs().values().stream()
+                .anyMatch(stored -> RunIds.deadRows(state, stored.run()) > 0
+                        && !(stored.screenedAt() instanceof Long files && files == ExpiredRows.filesExpiredIn(state)));
     }
 
     /**
@@ -226,8 +260,10 @@ public final class RunUpkeep {
      * sorted, and may end days later, so its runs count from the plan.
      */
     public static long erasureBegins(TableState state, long indexId, StoredRun stored) {
-        boolean ofBackfill = stored.run().shards().stream()
-                .anyMatch(shard -> state.paths().pinOf(shard.slice().location()).equals(OptionalLong.of(indexId)));
+        boolean ofBackfill = stored.screenedAt() == null
+                && stored.run().shards().stream()
+                        .anyMatch(shard ->
+                                state.paths().pinOf(shard.slice().location()).equals(OptionalLong.of(indexId)));
         return ofBackfill && state.indexes().get(indexId) instanceof Index built
                 ? built.plan().timeMillis()
                 : stored.timeMillis();
@@ -305,9 +341,7 @@ public final class RunUpkeep {
         } catch (DamagedObjectException damage) {
             IndexTasks.reportDamage(term, index.id(), damage.location());
         } finally {
-            ids.forEach(merging::remove);
-            consideredRuns = -1;
-            term.changes().raise();
+            release(ids);
         }
     }
 

@@ -4,12 +4,12 @@ package io.tidemark.engine.verify;
  * For each file or bundle of files, how many (key, position) pairs it has and a 64-bit sum over them that does not depend
  * on their order. An index and the data can so be compared at any size, each read in its own order.
  */
-record Fingerprints(long[] counts, long[] sums) {
+public record Fingerprints(long[] counts, long[] sums) {
     static Fingerprints of(int size) {
         return new Fingerprints(new long[size], new long[size]);
     }
 
-    static long of(long keyHash, int position) {
+    public static long of(long keyHash, int position) {
         return mix((keyHash + 1) * 0x9E3779B97F4A7C15L + position);
     }
 

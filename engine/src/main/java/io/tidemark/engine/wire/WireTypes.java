@@ -40,6 +40,7 @@ import io.tidemark.engine.folding.MergeDeletes;
 import io.tidemark.engine.follow.JoinDeletedKeys;
 import io.tidemark.engine.follow.Level5;
 import io.tidemark.engine.follow.SourceTask;
+import io.tidemark.engine.index.FindEntries;
 import io.tidemark.engine.index.IndexGaps;
 import io.tidemark.engine.lookup.FetchRows;
 import io.tidemark.engine.lookup.ListKeptRanges;
@@ -69,6 +70,7 @@ public final class WireTypes implements Smile.Subtypes {
             JoinDeletedKeys.class,
             MergeRange.class,
             IndexGaps.class,
+            FindEntries.class,
             ClipPieces.class,
             MergeClippings.class,
             ReadFooters.class,

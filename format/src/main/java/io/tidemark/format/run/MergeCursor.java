@@ -21,7 +21,7 @@ final class MergeCursor {
     private final ObjectStore store;
     private final Scheduler scheduler;
     private final ShardReader shard;
-    private final Renumbering renumbering;
+    final Renumbering renumbering;
     private final @Nullable RowMask leftOut;
     private final Cut from;
     private final int startBlock;

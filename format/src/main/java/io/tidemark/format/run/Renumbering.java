@@ -11,6 +11,15 @@ import java.util.stream.LongStream;
  * @param droppedBefore for each stretch, how many rows before it are dropped
  */
 public record Renumbering(long base, long[] starts, long[] droppedBefore) {
+    static Renumbering unchanged(long rows) {
+        return new Renumbering(0, new long[] {0, rows}, new long[] {0});
+    }
+
+    /** The merged run has about this many rows, or more. */
+    long end() {
+        return base + rows();
+    }
+
     static Renumbering of(Run run, long base) {
         LongStream.Builder starts = LongStream.builder().add(0);
         LongStream.Builder droppedBefore = LongStream.builder().add(0);

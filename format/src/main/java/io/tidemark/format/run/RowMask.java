@@ -22,6 +22,12 @@ public final class RowMask {
 
     private final Roaring64NavigableMap ordinals = new Roaring64NavigableMap(false, false);
 
+    public static RowMask of(long[] ordinals) {
+        RowMask mask = new RowMask();
+        mask.ordinals.add(ordinals);
+        return mask;
+    }
+
     /** @param start the ordinal of the file's first row */
     public void add(long start, RoaringBitmap positions) {
         positions.forEach((int position) -> ordinals.addLong(start + position));

@@ -106,6 +106,10 @@ public final class RunMerger {
                 Heap.Claim memory = scheduler.heap().claim(HeapAccount.MERGES)) {
             Workspace workspace = Workspace.take(layout, limits, writer);
             List<MergeCursor> cursors = cursors(layout, from, to, workspace.blocks(inputs), open);
+            writer.cutForErasure(cursors.stream()
+                    .mapToLong(cursor -> cursor.renumbering.end())
+                    .max()
+                    .orElse(0));
             MergeBuffer buffer = bufferFor(cursors, readBudget(inputs, mostReadBytes), memory);
             prefetch.fill(cursors.stream()
                     .flatMap(cursor -> cursor.prepare(buffer).stream())

@@ -27,7 +27,7 @@ public final class RunPatch {
         Predicate<Shard> damaged = shard -> locations.contains(shard.slice().location());
         this.run = run;
         this.sound = run.shards().stream().filter(damaged.negate()).toList();
-        this.unchanged = new Renumbering(0, new long[] {0, run.rows()}, new long[] {0});
+        this.unchanged = Renumbering.unchanged(run.rows());
         run.shards().stream()
                 .filter(damaged)
                 .sorted(Comparator.comparing(Shard::first))

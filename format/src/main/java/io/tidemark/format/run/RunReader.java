@@ -1,7 +1,5 @@
 package io.tidemark.format.run;
 
-import io.tidemark.format.parquet.footer.Chunk;
-
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ObjectPool;
 import io.tidemark.core.ReadCache;

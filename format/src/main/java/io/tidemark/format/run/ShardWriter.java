@@ -3,6 +3,8 @@ package io.tidemark.format.run;
 import io.tidemark.core.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,14 @@ final class ShardWriter implements BlockSink, AutoCloseable {
     /** A sorter yields a whole piece several times as fast as one connection sends it. */
     private static final int MOST_BYTES_AHEAD_OF_A_DISTANT_STORE = 96 << 20;
 
+    /** To erase a row, a purge rewrites the shard that has it. Smaller ones would cost more in requests than that saves. */
+    private static final int SHARDS_OF_A_LARGE_RUN = 512;
+
+    private static final int LEAST_ENTRIES_OF_A_SHARD = 1 << 18;
+
+    /** Each holds its last bytes until the store has answered. */
+    private static final int MOST_SHARDS_ENDING = 4;
+
     private record Open(String location, WriteBehind upload, DirectoryBuilder directory) {}
 
     private final KeptPieces store;
@@ -21,9 +31,11 @@ final class ShardWriter implements BlockSink, AutoCloseable {
     private final Supplier<String> newLocation;
     private final Layout layout;
     private final RunLimits limits;
-    private final List<Shard> shards = new ArrayList<>();
+    private final List<CompletableFuture<Shard>> shards = new ArrayList<>();
     private final RunUse use;
     private final boolean piece;
+    private long mostEntries = Long.MAX_VALUE;
+    private long openEntries;
     private @Nullable Open open;
 
     ShardWriter(
@@ -40,6 +52,11 @@ final class ShardWriter implements BlockSink, AutoCloseable {
         this.limits = use == RunUse.PIECE_OF_MANY ? limits.forLargeBackfill() : limits;
         this.use = use;
         this.piece = use != RunUse.FINAL;
+    }
+
+    /** For a part of a run that has about so many rows. */
+    void cutForErasure(long runRows) {
+        mostEntries = Math.max(LEAST_ENTRIES_OF_A_SHARD, runRows / SHARDS_OF_A_LARGE_RUN);
     }
 
     /** An encoder whose blocks come here. */
@@ -74,7 +91,10 @@ final class ShardWriter implements BlockSink, AutoCloseable {
         DirectoryBuilder directory = open.directory();
         open.upload().write(bytes, length);
         directory.add(bytes, length, entries, floor, last);
-        if (directory.blocks() >= limits.shardBlocks()
+        openEntries += entries;
+        if (openEntries >= mostEntries) {
+            endShardInBackground();
+        } else if (directory.blocks() >= limits.shardBlocks()
                 || directory.blockBytes() >= MAX_BLOCK_BYTES
                 || directory.floorBytes() >= MAX_FLOOR_BYTES) {
             endShard();
@@ -86,20 +106,40 @@ final class ShardWriter implements BlockSink, AutoCloseable {
     }
 
     void endShard() {
-        Open ending = open;
-        if (ending == null) {
-            return;
+        Open ending = takeOpen();
+        if (ending != null) {
+            shards.add(CompletableFuture.completedFuture(finish(ending)));
         }
-        byte[] sealed = ending.directory().seal();
-        ending.upload().write(sealed, sealed.length);
-        ending.upload().finish();
-        close();
-        long length = (long) ending.directory().blockBytes() + sealed.length;
-        shards.add(ShardRecords.of(Directory.parse(sealed, length, ending.location()), ending.location(), 0));
     }
 
+    private void endShardInBackground() {
+        if (shards.size() >= MOST_SHARDS_ENDING) {
+            scheduler.await(shards.get(shards.size() - MOST_SHARDS_ENDING));
+        }
+        Open ending = Objects.requireNonNull(takeOpen());
+        shards.add(scheduler.fork(() -> finish(ending)));
+    }
+
+    private @Nullable Open takeOpen() {
+        Open taken = open;
+        open = null;
+        openEntries = 0;
+        return taken;
+    }
+
+    private static Shard finish(Open ending) {
+        try (WriteBehind upload = ending.upload()) {
+            byte[] sealed = ending.directory().seal();
+            upload.write(sealed, sealed.length);
+            upload.finish();
+            long length = (long) ending.directory().blockBytes() + sealed.length;
+            return ShardRecords.of(Directory.parse(sealed, length, ending.location()), ending.location(), 0);
+        }
+    }
+
+    /** Returns once they are stored. */
     List<Shard> shards() {
-        return List.copyOf(shards);
+        return shards.stream().map(scheduler::await).toList();
     }
 
     @Override

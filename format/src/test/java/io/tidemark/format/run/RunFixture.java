@@ -146,13 +146,21 @@ final class RunFixture implements AutoCloseable {
         return new Run(new long[] {files.size() - 1}, new int[] {keys.size()}, List.of(shard));
     }
 
-    List<List<Shard>> mergeRanges(List<Run> runs, int ranges) {
-        RunMerger merger = new RunMerger(
+    List<Shard> merge(RangeMerge range) {
+        return merger().merge(layout, range, this::newLocation);
+    }
+
+    private RunMerger merger() {
+        return new RunMerger(
                 kept,
                 Prefetch.NONE,
                 new SeededScheduler(scheduler, scheduler.random(), heap),
                 new ReadCache(scheduler, 1 << 20),
                 limits);
+    }
+
+    List<List<Shard>> mergeRanges(List<Run> runs, int ranges) {
+        RunMerger merger = merger();
         return MergePlan.ranges(runs, MergePlan.cuts(layout, runs, ranges)).stream()
                 .map(range -> merger.merge(layout, range, this::newLocation))
                 .toList();

@@ -72,6 +72,24 @@ class RunSizeTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1000000,262144", "200000000,390625", "30000000000,58593750"})
+    void aMergedShardHasA512thOfItsRunButIsNeverTiny(long runRows, int most) {
+        try (RunFixture fixture = new RunFixture(Layout.HASH, RunLimits.DEFAULT)) {
+            int entries = 900_000;
+            Shard piece = fixture.index(List.of(KeyShape.INTEGERS.keys(random, entries)), false)
+                    .shards()
+                    .get(0);
+
+            List<Shard> merged = fixture.merge(RangeMerge.ofShard(piece, runRows));
+
+            assertThat(merged)
+                    .hasSize(1 + entries / most)
+                    .allMatch(shard -> shard.entries() < most + Block.MAX_ENTRIES);
+            assertThat(merged.stream().mapToInt(Shard::entries).sum()).isEqualTo(entries);
+        }
+    }
+
     @Test
     void longKeysDoNotMakeLongRecords() {
         try (RunFixture fixture = new RunFixture(Layout.SORTED, RunLimits.DEFAULT)) {

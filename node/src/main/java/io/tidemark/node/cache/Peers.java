@@ -35,6 +35,10 @@ final class Peers {
         return best.equals(self) ? Optional.empty() : Optional.of(best);
     }
 
+    boolean isSelf(String url) {
+        return url.equals(self);
+    }
+
     int count() {
         return answering.size();
     }

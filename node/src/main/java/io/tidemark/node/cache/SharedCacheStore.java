@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SharedCacheStore extends ForwardingStore {
     static final String PATH = "/internal/v1/cache";
+    private static final String ERASURE_PATH = "/internal/v1/cache-erasure";
+    private static final Duration ERASURE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration PEER_TIMEOUT = Duration.ofMillis(250);
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
     private static final int PROBES_PER_LISTING = 5;
@@ -50,6 +53,8 @@ public final class SharedCacheStore extends ForwardingStore {
     private final Peers peers;
     private final HttpTransport transport;
     private final Lifetime lifetime;
+    private final Scheduler scheduler;
+    private final ServerDirectory directory;
     /** By bucket, or the reads of one slow store would take every place. */
     private final Map<String, MissGate> gates = new ConcurrentHashMap<>();
 
@@ -62,7 +67,8 @@ public final class SharedCacheStore extends ForwardingStore {
         this.peers = new Peers(url, transport);
         this.transport = transport;
         this.lifetime = new Lifetime(scheduler);
-        ServerDirectory directory = new ServerDirectory(inner);
+        this.scheduler = scheduler;
+        this.directory = new ServerDirectory(inner);
         lifetime.repeat("Finding the servers that share the cache", PROBE_INTERVAL, () -> {
             List<String> urls = directory.urls();
             for (int i = 0; i < PROBES_PER_LISTING && lifetime.alive(); i++) {
@@ -101,6 +107,27 @@ public final class SharedCacheStore extends ForwardingStore {
         } finally {
             gate.leave();
         }
+    }
+
+    public Route erasureRoute() {
+        return HttpTransport.route(ERASURE_PATH, _ -> {
+            disk.eraseDeleted();
+            return new byte[0];
+        });
+    }
+
+    @Override
+    public void eraseCachedIfDeleted() {
+        List<String> others =
+                directory.urls().stream().filter(url -> !peers.isSelf(url)).toList();
+        CompletableFuture<?> asked = scheduler.start(() -> scheduler.map(
+                others,
+                Math.max(1, others.size()),
+                url -> lifetime.attempt(
+                        "Erasing in the cache of " + url,
+                        () -> transport.call(url, ERASURE_PATH, new byte[0], ERASURE_TIMEOUT))));
+        disk.eraseDeleted();
+        scheduler.await(asked);
     }
 
     /** Misses wait and hits compute, so many threads help only while there are misses. */

@@ -18,6 +18,11 @@ public final class WorkerCacheStore extends ForwardingStore {
     }
 
     @Override
+    public void eraseCachedIfDeleted() {
+        disk.eraseDeleted();
+    }
+
+    @Override
     public List<ByteBuffer> readParts(Excerpt excerpt, Scheduler scheduler) {
         return CachedParts.worthCaching(excerpt)
                 ? new CachedParts(excerpt, disk.read(excerpt)).completeFrom(inner, scheduler)

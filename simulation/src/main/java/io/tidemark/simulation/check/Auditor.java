@@ -36,6 +36,7 @@ import io.tidemark.timeline.change.MergeAdvanced;
 import io.tidemark.timeline.change.RowsDeleted;
 import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.change.RunRepaired;
+import io.tidemark.timeline.change.RunSifted;
 import io.tidemark.timeline.change.RunsMerged;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.change.VectorsGrown;
@@ -100,6 +101,10 @@ final class Auditor implements TableSource {
             when unverified.contains(covered.index()) -> verify(after.index(covered.index()), anyInstant());
             case FilesCovered covered -> lookUp(after.index(covered.index()), anyInstant());
             case RunsMerged merged -> lookUp(after.index(merged.index()), anyInstant());
+            case RunSifted sifted -> {
+                lookUp(after.index(sifted.index()), after.horizon());
+                verify(after.index(sifted.index()), anyInstant());
+            }
             case RunRepaired repaired -> verify(after.index(repaired.index()), anyInstant());
             case MergeAdvanced advanced
             when !after.pinned(advanced.merge()) -> {

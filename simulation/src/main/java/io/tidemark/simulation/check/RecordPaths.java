@@ -26,6 +26,7 @@ import io.tidemark.timeline.change.RangeMerged;
 import io.tidemark.timeline.change.RequestsStored;
 import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.change.RunRepaired;
+import io.tidemark.timeline.change.RunSifted;
 import io.tidemark.timeline.change.RunsMerged;
 import io.tidemark.timeline.change.SegmentReset;
 import io.tidemark.timeline.change.TableDropped;
@@ -85,6 +86,8 @@ final class RecordPaths {
                         RarePath.DEBT_PAID_TWICE);
             }
             case RunsMerged _ -> world.reach(RarePath.RUNS_MERGED);
+            case RunSifted sifted ->
+                world.reach(sifted.screenedAt() == null ? RarePath.DEAD_ROWS_SIFTED : RarePath.EXPIRED_ROWS_SIFTED);
             case RunRepaired _ -> world.reach(RarePath.RUN_REPAIRED);
             case MergeAdvanced advanced ->
                 world.reachIf(advanced.merge() < before.leader().epoch(), RarePath.MERGE_RESUMED);

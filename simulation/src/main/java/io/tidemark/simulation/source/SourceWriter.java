@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -134,6 +135,26 @@ public final class SourceWriter {
         keyWidths = List.of(2);
         sequence++;
         write(true);
+    }
+
+    /** Writes each file that has such a row again without it, and in another order. */
+    public void deleteByCopying(Predicate<Object[]> doomed) {
+        sequence++;
+        List<SourceFile> files = source.current()
+                .files()
+                .filter(file -> file.holdsRows() && rowsOf(file).stream().anyMatch(doomed))
+                .toList();
+        commit(
+                files.stream()
+                        .map(file -> dataFile(
+                                liveIn(file).reversed().stream()
+                                        .filter(doomed.negate())
+                                        .toList(),
+                                sequence))
+                        .toList(),
+                files,
+                source.current().rows().stream().filter(doomed).toList(),
+                List.of());
     }
 
     /** One equality delete file on the first column, for all partitions. */

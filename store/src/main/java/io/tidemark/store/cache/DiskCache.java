@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -25,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +42,7 @@ public final class DiskCache implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
     private static final int PARALLEL_FILLS = 8;
+    private static final int PARALLEL_LOOKS = 32;
     /** A block costs as much as several reads of a page, and one lookup may miss it twice. */
     private static final int MISSES_FOR_A_FILL = 4;
 
@@ -120,6 +123,26 @@ public final class DiskCache implements AutoCloseable {
         }
         missed.forEach(onMiss);
         return found;
+    }
+
+    /** Also erases the objects about which the store cannot tell. */
+    public void eraseDeleted() {
+        Map<String, List<BlockId>> byObject = blocks.asMap().keySet().stream()
+                .collect(Collectors.groupingBy(block -> block.extent().location()));
+        scheduler.map(List.copyOf(byObject.entrySet()), PARALLEL_LOOKS, object -> {
+            if (!isStored(object.getKey())) {
+                blocks.invalidateAll(object.getValue());
+            }
+            return true;
+        });
+    }
+
+    private boolean isStored(String location) {
+        try {
+            return store.stat(location).isPresent();
+        } catch (TidemarkException e) {
+            return false;
+        }
     }
 
     public long usedBytes() {

@@ -164,6 +164,11 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
+    public void eraseCachedIfDeleted() {
+        inner.eraseCachedIfDeleted();
+    }
+
+    @Override
     public Distance distance() {
         return inner.distance();
     }

@@ -166,7 +166,8 @@ final class CheckpointPages {
             Coverage coverage = index.coverage();
             for (StoredRun stored : index.coverage().runs().values()) {
                 Run run = runsByName.apply(nameOf(index, stored), stored.run());
-                coverage = coverage.with(new StoredRun(stored.id(), run, stored.timeMillis(), stored.damaged()));
+                coverage = coverage.with(
+                        new StoredRun(stored.id(), run, stored.timeMillis(), stored.damaged(), stored.screenedAt()));
             }
             indexes = indexes.plus(index.id(), index.with(coverage));
         }
