@@ -279,6 +279,15 @@ class ClientTest(unittest.TestCase):
         self.through(lose_reply(then=lambda: self.build("id"))).index("id").drop()
         self.assertEqual(self.index_names(), ["id"])
 
+    def test_a_repeat_does_not_put_a_retention_back(self):
+        self.numbers(3)
+        self.assertEqual(self.through(lose_reply()).set_retention(50)["retain_seconds"], 50)
+        with self.assertRaisesRegex(TidemarkError, "a repeat would undo that"):
+            self.through(lose_reply(then=lambda: self.table.set_retention(70))).set_retention(60)
+        self.assertEqual(self.table.info()["retain_seconds"], 70)
+        with self.assertRaisesRegex(TidemarkError, "follows no source"):
+            self.table.set_source("db.other")
+
     def test_a_backup_goes_on_after_a_lost_reply(self):
         self.numbers(3)
         proxy = self.enterContext(Proxy(servers[0]["url"], [lose_reply()]))

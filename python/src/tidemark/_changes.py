@@ -4,6 +4,7 @@ An attempt that was given up may still arrive. Each one names the state of the t
 it is stale. A repeat names a newer state, so it must first see that it would not undo what someone has done since.
 """
 
+import itertools
 import secrets
 from collections.abc import Callable, Mapping, Sequence
 
@@ -38,6 +39,17 @@ def end_index(servers: Servers, table_path: str, name: str, method: str, path: s
             raise TidemarkError("not_found", f"Table '{first['name']}' has no index '{name}'")
         if _plan_instant(now, name) == _plan_instant(first, name):
             server.call(method, path, headers=_seen(now))
+
+    _repeat(servers, table_path, attempt)
+
+
+def alter(servers: Servers, table_path: str, setting: Mapping[str, object]) -> None:
+    """The server refuses a repeat if someone has changed the setting since the first attempt."""
+    attempts = itertools.count()
+
+    def attempt(server: Server, first: TableInfo, now: TableInfo) -> None:
+        repeat = {"Tidemark-First-Seen": _seen(first)["Tidemark-Seen"]} if next(attempts) else {}
+        server.call("POST", f"{table_path}/alter", setting, _seen(now) | repeat)
 
     _repeat(servers, table_path, attempt)
 

@@ -3,7 +3,7 @@ from typing import Literal, Self
 from urllib.parse import quote
 
 from ._backup import back_up
-from ._changes import create_indexes
+from ._changes import alter, create_indexes
 from ._filter import Filter
 from ._index import Index
 from ._query import Order, Query, query_fields
@@ -22,6 +22,16 @@ class Table:
     def info(self) -> TableInfo:
         info: TableInfo = self._servers.read(self._path)
         return info
+
+    def set_retention(self, seconds: int) -> TableInfo:
+        """Sets how long older instants stay readable. None that has expired comes back."""
+        alter(self._servers, self._path, {"retain_seconds": seconds})
+        return self.info()
+
+    def set_source(self, source: str) -> TableInfo:
+        """Points a followed table at its renamed source, as `namespace.name`. That must have the same UUID."""
+        alter(self._servers, self._path, {"source": source})
+        return self.info()
 
     def index(self, name: str) -> Index:
         return Index(self._servers, self._path, name)

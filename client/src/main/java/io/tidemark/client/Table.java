@@ -264,6 +264,28 @@ public final class Table {
         return new Upkeep(this, servers, path);
     }
 
+    /** Sets how long older instants stay readable. None that has expired comes back. */
+    public TableInfo setRetention(Duration retention) {
+        return set(Json.object().put("retain_seconds", retention.toSeconds()));
+    }
+
+    /**
+     * Points a followed table at its renamed source. Throws {@code refused} unless that has the same UUID.
+     *
+     * @param source {@code namespace.name}, in the same catalog
+     */
+    public TableInfo setSource(String source) {
+        return set(Json.object().put("source", source));
+    }
+
+    private TableInfo set(JsonNode setting) {
+        try {
+            return Json.as(TableInfo.class, alter(Call.post(path + "/alter", setting)));
+        } catch (RepeatFailedException e) {
+            throw e.code() == ErrorCode.REFUSED ? unknownOutcome(e) : e;
+        }
+    }
+
     /** Removes the table and its own files. Imported files stay. */
     public void drop() {
         drop(path, LastSeen.Subject.TABLE);

@@ -191,6 +191,35 @@ class FollowTest {
     }
 
     @Test
+    void aRenamedSourceIsFollowedWithTheSameIndexes() throws Exception {
+        create(2);
+        append(0, 10, "north");
+        follow();
+        long plan = index("id").status().planInstant();
+        TableIdentifier renamed = TableIdentifier.of("db", name + "_renamed");
+        lake.renameTable(TableIdentifier.of("db", name), renamed);
+        lake.createTable(TableIdentifier.of("db", name + "_other"), SCHEMA);
+        source = lake.loadTable(renamed);
+        append(10, 20, "south");
+        assertFails(ErrorCode.NOT_READY, name, () -> lookUp("id", 11, Read.latest()));
+
+        assertFails(ErrorCode.REFUSED, "UUID", () -> cluster.client.table(name).setSource("db." + name + "_other"));
+        assertFails(
+                ErrorCode.NOT_FOUND, "absent", () -> cluster.client.table(name).setSource("db.absent"));
+        assertFails(
+                ErrorCode.INVALID,
+                "namespace.name",
+                () -> cluster.client.table(name).setSource("bare"));
+        assertThat(cluster.command("table", "alter", name, "--source", renamed.toString()))
+                .contains("now follows");
+
+        checkEverySnapshot();
+        assertThat(index("id").status().planInstant()).isEqualTo(plan);
+        assertThat(cluster.client.table(name).setRetention(Duration.ofDays(2)).retainSeconds())
+                .isEqualTo(172_800);
+    }
+
+    @Test
     void aColumnThatCannotBeReadFailsOnlyTheReadsThatNeedIt() {
         create(3);
         append(0, 10, "north");

@@ -71,6 +71,42 @@ class TablesTest {
     }
 
     @Test
+    void itsRetentionCanChangeAndBringsNothingBack() {
+        Api table = keyed("retaining");
+        long early = table.write("id\na\n");
+        table.write("id\nb\n");
+        Api late = table.asSeenNow();
+        table.postBare("/alter", "{'retain_seconds': 0}").fails(400, "invalid");
+        late.post("/alter", "{'retain_seconds': 0}").ok();
+        table.post("/clean", "{}").ok();
+        table.get("/rows?at=" + early).fails(410, "expired");
+
+        assertThat(second.table("retaining")
+                        .asSeenNow()
+                        .post("/alter", "{'retain_seconds': 86400}")
+                        .ok()
+                        .get("retain_seconds")
+                        .asInt())
+                .isEqualTo(86_400);
+        late.post("/alter", "{'retain_seconds': 0}").fails(503, "unavailable");
+        long kept = table.write("id\nc\n");
+        table.write("id\nd\n");
+        table.post("/clean", "{}").ok();
+
+        assertThat(table.get("/rows?at=" + kept).rows()).hasSize(3);
+        table.get("/rows?at=" + early).fails(410, "expired");
+        for (String bad : List.of(
+                "{}",
+                "{'retain_seconds': -1}",
+                "{'retain_seconds': null}",
+                "{'retain_seconds': 99999999999}",
+                "{'retain_seconds': 1, 'source': 'a.b'}",
+                "{'source': 'a.b'}")) {
+            table.asSeenNow().post("/alter", bad).fails(400, "invalid");
+        }
+    }
+
+    @Test
     void takesAWholeNumberInAnySpelling() {
         assertThat(first.createTable("whole", "'retain_seconds': 60.0", "n int")
                         .get("")

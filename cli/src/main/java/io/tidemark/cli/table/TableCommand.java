@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
             ListTables.class,
             ShowTable.class,
             AddColumn.class,
+            AlterTable.class,
             TableInput.class,
             DropTable.class
         })

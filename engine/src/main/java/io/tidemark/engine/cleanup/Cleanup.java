@@ -186,7 +186,9 @@ public final class Cleanup {
     public void expire(Retention retention, long furthestHorizon, Effort effort) {
         try {
             TableState state = term.state();
-            expire(state, new RetentionInquiry(term, ages).prove(state, retention, furthestHorizon), effort);
+            // A background round may have waited since before the retention was changed.
+            Retention inForce = effort == Effort.BACKGROUND ? state.header().retention() : retention;
+            expire(state, new RetentionInquiry(term, ages).prove(state, inForce, furthestHorizon), effort);
         } finally {
             ages.passOnIfDue();
         }
@@ -241,7 +243,18 @@ public final class Cleanup {
             listings.expect(state, expiring);
             term.scheduler()
                     .await(term.sequencer()
-                            .submit(new Cleaned(horizon, voidBefore, files, List.of(), list), effort.patience()));
+                            .submit(
+                                    new Cleaned(horizon, voidBefore, files, List.of(), list),
+                                    effort.patience(),
+                                    () -> requireNoLongerRetention(state, effort)));
+        }
+    }
+
+    private void requireNoLongerRetention(TableState proved, Effort effort) {
+        if (effort == Effort.BACKGROUND
+                && term.state().header().retention().instantSeconds()
+                        > proved.header().retention().instantSeconds()) {
+            throw ErrorCode.REFUSED.error("The table's retention has been raised");
         }
     }
 

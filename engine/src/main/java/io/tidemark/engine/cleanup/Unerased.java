@@ -34,7 +34,9 @@ import io.tidemark.timeline.change.PinEnded;
 import io.tidemark.timeline.change.PinTaken;
 import io.tidemark.timeline.change.ReceiptsArchived;
 import io.tidemark.timeline.change.Rested;
+import io.tidemark.timeline.change.RetentionChanged;
 import io.tidemark.timeline.change.SegmentCut;
+import io.tidemark.timeline.change.SourceRenamed;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.change.VectorsGrown;
@@ -67,6 +69,8 @@ public record Unerased(NodeContext node, TableState state) {
     private static final Set<Class<? extends Change>> KEEPING_VALUES = Set.of(
             TableCreated.class,
             TableAltered.class,
+            RetentionChanged.class,
+            SourceRenamed.class,
             ColumnAdded.class,
             Fenced.class,
             Rested.class,

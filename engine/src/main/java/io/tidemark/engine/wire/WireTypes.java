@@ -26,6 +26,8 @@ import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.command.RejectDeletion;
 import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.command.ReportDamagedRun;
+import io.tidemark.engine.command.SetRetention;
+import io.tidemark.engine.command.SetSource;
 import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReadFooters;
@@ -116,6 +118,8 @@ public final class WireTypes implements Smile.Subtypes {
             CreateIndex.class,
             CreateIndexes.class,
             LimitIndex.class,
+            SetRetention.class,
+            SetSource.class,
             AbortIndex.class,
             DropIndex.class,
             Guarded.class,

@@ -43,6 +43,7 @@ public record ServerApi(
                         new MissingFileRoutes(context, server, files).routes(),
                         new DroppedRoutes(server.dropsByName(), context.scheduler()).routes(),
                         new UpkeepRoutes(context, server).routes(),
+                        new AlterRoutes(server).routes(),
                         new BackupRoutes(context, server, store, imports).routes(),
                         new IndexRoutes(server, context.scheduler()).routes(),
                         new FollowRoutes(context, server, sources).routes(),

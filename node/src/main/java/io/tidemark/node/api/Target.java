@@ -18,6 +18,8 @@ import io.tidemark.timeline.change.IndexFailed;
 import io.tidemark.timeline.change.IndexLimited;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.IndexesPlanned;
+import io.tidemark.timeline.change.RetentionChanged;
+import io.tidemark.timeline.change.SourceRenamed;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -172,6 +174,8 @@ record Target(
 
     private static boolean alters(Change record) {
         return record instanceof TableAltered
+                || record instanceof RetentionChanged
+                || record instanceof SourceRenamed
                 || record instanceof ColumnAdded
                 || record instanceof IndexPlanned
                 || record instanceof IndexesPlanned

@@ -277,6 +277,28 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/alter:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: alterTable
+      summary: Change one thing about a table, with no rebuild
+      description: It needs the header Tidemark-Seen.
+      parameters: [{$ref: "#/components/parameters/seen"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              minProperties: 1
+              maxProperties: 1
+              properties:
+                retain_seconds: {type: integer, format: int64, minimum: 0, description: No expired instant comes back}
+                source: {type: string, description: "The new name of a followed Iceberg table, which must have the same UUID"}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/timeline:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:

@@ -78,7 +78,8 @@ class SharedCacheStoreTest {
             SharedCacheStore store = new SharedCacheStore(distant, disk, url, transport, scheduler);
             http.serve(List.of(
                     Route.json("GET", "/health", Lane.PROBE, exchange -> "ready"),
-                    store.erasureRoute(), store.route(new ImportPolicy(List.of(), List.of()))));
+                    store.erasureRoute(),
+                    store.route(new ImportPolicy(List.of(), List.of()))));
             members.add(new Member(url, http, disk, store));
         }
         await().atMost(PATIENCE)
@@ -113,18 +114,21 @@ class SharedCacheStoreTest {
     }
 
     @Test
-void aPurgeErasesDeletedObjectsOnEveryServerAndNoOthers() {
-Member asker = members.get(0);
-long bytes = OBJECT_BYTES + 4096;
-await().atMost(PATIENCE).until(() -> members.stream().allMatch(member -> storeReadsFor(member) == 0 && member.disk().usedBytes() == OBJECTS * bytes));
-distant.delete(List.of("tables/t/1", "tables/t/2"));
+    void aPurgeErasesDeletedObjectsOnEveryServerAndNoOthers() {
+        Member asker = members.get(0);
+        long bytes = OBJECT_BYTES + 4096;
+        await().atMost(PATIENCE)
+                .until(() -> members.stream()
+                        .allMatch(member ->
+                                storeReadsFor(member) == 0 && member.disk().usedBytes() == OBJECTS * bytes));
+        distant.delete(List.of("tables/t/1", "tables/t/2"));
 
-asker.store().eraseCachedIfDeleted();
+        asker.store().eraseCachedIfDeleted();
 
-assertThat(members).allMatch(member -> member.disk().usedBytes() == (OBJECTS - 2) * bytes);
-}
+        assertThat(members).allMatch(member -> member.disk().usedBytes() == (OBJECTS - 2) * bytes);
+    }
 
-@Test
+    @Test
     void aServerThatIsGoneCostsOnlyMisses() {
         storeReadsFor(members.get(0));
         members.get(1).http().close();

@@ -70,6 +70,9 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = RunDiscarded.class, name = "run-discarded"),
     @JsonSubTypes.Type(value = ShardsDamaged.class, name = "shards-damaged"),
     @JsonSubTypes.Type(value = RunRepaired.class, name = "run-repaired"),
+    @JsonSubTypes.Type(value = RunSifted.class, name = "run-sifted"),
+    @JsonSubTypes.Type(value = RetentionChanged.class, name = "retention-changed"),
+    @JsonSubTypes.Type(value = SourceRenamed.class, name = "source-renamed"),
     @JsonSubTypes.Type(value = MergeBegun.class, name = "merge-begun"),
     @JsonSubTypes.Type(value = MergeAdvanced.class, name = "merge-advanced"),
     @JsonSubTypes.Type(value = MergeAbandoned.class, name = "merge-abandoned")

@@ -96,6 +96,22 @@ public record Following(
         return Objects.requireNonNullElse(notes, Notes.NONE);
     }
 
+    public Following withSource(SourceName renamed) {
+        return new Following(
+                renamed,
+                uuid,
+                position,
+                provenances,
+                problem,
+                spelled,
+                comparedAt,
+                reusedNames,
+                notes,
+                unappliedKey,
+                lost,
+                doubtedThrough);
+    }
+
     public Following withNotes(Notes changed) {
         return new Following(
                 source,

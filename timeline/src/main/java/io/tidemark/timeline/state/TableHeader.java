@@ -49,6 +49,10 @@ public record TableHeader(
         return new TableHeader(id, name, changed, retention, dropped, properties, level);
     }
 
+    public TableHeader withRetention(Retention changed) {
+        return new TableHeader(id, name, schema, changed, dropped, properties, level);
+    }
+
     public TableHeader atLevel(int raised) {
         return new TableHeader(id, name, schema, retention, dropped, properties, raised);
     }
