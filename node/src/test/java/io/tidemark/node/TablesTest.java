@@ -72,7 +72,7 @@ class TablesTest {
 
     @Test
     void itsRetentionCanChangeAndBringsNothingBack() {
-        Api table = keyed("retaining");
+        Api table = first.createTable("retaining", "", "id string");
         long early = table.write("id\na\n");
         table.write("id\nb\n");
         Api late = table.asSeenNow();
