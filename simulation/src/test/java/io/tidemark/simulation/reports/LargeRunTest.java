@@ -103,7 +103,8 @@ class LargeRunTest {
     void aMergeKeepsItsRangesThroughATakeoverAndACleanup(long seed) {
         Story.tell(seed, Story.TAGGED, Retention.DEFAULT, SETTINGS, story -> {
             fill(story);
-            story.write(rows(0, 20));
+            // So many that a purge rewrites the whole run.
+            story.write(rows(0, ROWS / 3));
             story.compact();
             AtomicInteger shards = new AtomicInteger();
             Hold late = story.hold(Story.workerStores(".run")
