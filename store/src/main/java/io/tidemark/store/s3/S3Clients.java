@@ -1,5 +1,6 @@
 package io.tidemark.store.s3;
 
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
@@ -75,7 +76,10 @@ final class S3Clients {
     private record Connections(Runnable ping) implements SdkHttpClient.Builder<Connections> {
         @Override
         public SdkHttpClient buildWithDefaults(AttributeMap defaults) {
+            // The SDK takes either a planner of routes or a proxy.
+            boolean direct = ProxyConfiguration.builder().build().host() == null;
             SdkHttpClient pool = Apache5HttpClient.builder()
+                    .httpRoutePlanner(direct ? new LargeWrites() : null)
                     .maxConnections(MAX_CONNECTIONS)
                     .connectionTimeout(Duration.ofSeconds(3))
                     .socketTimeout(LONGEST_ATTEMPT)
