@@ -9,11 +9,13 @@ import io.tidemark.format.run.Run;
 import io.tidemark.timeline.change.BackfillDivided;
 import io.tidemark.timeline.state.Backfill;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 
@@ -88,25 +90,29 @@ final class Build {
     }
 
     private Backfill divide(Job job) {
+        BackfillDivided divided = new BackfillDivided(index.id(), startsOfLaterSegments());
+        Backfill progress = divided.divide(current());
+        job.record(divided);
+        return progress;
+    }
+
+    private List<Long> startsOfLaterSegments() {
         TableState state = term.state();
+        long most = Math.min(term.settings().segmentRows(), Run.MAX_ROWS);
+        FileSet.Totals stored = state.files().stored();
+        if (stored.rows() < most && stored.files() <= MOST_FILES_PER_SEGMENT) {
+            return List.of();
+        }
         long end = current().plan().fileIds();
         LongSummaryStatistics sizes =
                 state.retainedFiles(0, end).mapToLong(DataFile::rows).summaryStatistics();
         long rows = sizes.getSum();
-        long most = Math.min(term.settings().segmentRows(), Run.MAX_ROWS);
         long even = Math.min(most, rows / Math.max(1, Math.ceilDiv(rows, most)) + Math.max(1, sizes.getMax()));
-        BackfillDivided divided = new BackfillDivided(
-                index.id(),
-                Groups.firstOfEach(
-                                state.retainedFiles(0, end),
-                                file -> (double) file.rows() / even,
-                                MOST_FILES_PER_SEGMENT)
-                        .stream()
-                        .skip(1)
-                        .map(DataFile::id)
-                        .toList());
-        Backfill progress = divided.divide(current());
-        job.record(divided);
-        return progress;
+        return Groups.firstOfEach(
+                        state.retainedFiles(0, end), file -> (double) file.rows() / even, MOST_FILES_PER_SEGMENT)
+                .stream()
+                .skip(1)
+                .map(DataFile::id)
+                .toList();
     }
 }

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** Which {@link FooterPacks} have the footers of which files, as far as their names tell. */
 final class PackedFooters {
@@ -20,12 +19,11 @@ final class PackedFooters {
     }
 
     /** The files of a take-in get their ids in its order, so a pack's are those that follow its first. */
-    void place(Stream<DataFile> files) {
-        files.takeWhile(_ -> !unplaced.isEmpty()).forEach(file -> {
-            if (unplaced.remove(FooterPacks.identityOf(file.source())) instanceof FooterPacks.Listed pack) {
-                byFirstId.put(file.id(), pack);
-            }
-        });
+    void place(DataFile file) {
+        if (!unplaced.isEmpty()
+                && unplaced.remove(FooterPacks.identityOf(file.source())) instanceof FooterPacks.Listed pack) {
+            byFirstId.put(file.id(), pack);
+        }
     }
 
     List<String> of(long fromId, long toId) {

@@ -49,8 +49,6 @@ final class SegmentBackfill {
     private final SteppedSort steps;
     private final Passes passes;
     private final PackedFooters footers;
-    private long rowsLeftFromId = -1;
-    private long rowsLeft;
 
     SegmentBackfill(Term term, Job job, IndexSpec index, Pacer pacer, Passes passes, PackedFooters footers) {
         this.footers = footers;
@@ -74,10 +72,14 @@ final class SegmentBackfill {
                                     term, job, index, pacer, segment, CompletableFuture.completedFuture(segment))
                             .resume());
         }
-        long rows = retainedRows(segment.fromId(), segment.toId());
-        footers.place(term.state().retainedFiles(segment.fromId(), segment.toId()));
+        FileRows files = new FileRows();
+        term.state().retainedFiles(segment.fromId(), segment.toId()).forEach(file -> {
+            files.add(file);
+            footers.place(file);
+        });
+        long rows = files.total();
         TaskGroup group = sizes(rows).sortingGroup().onAtMost(Enlisting.workersFor(term));
-        Map<Long, Supplier<CompletableFuture<Segment.Piece>>> sorts = passes.inTurn(() -> offer(segment, rows, group));
+        Map<Long, Supplier<CompletableFuture<Segment.Piece>>> sorts = passes.inTurn(() -> offer(segment, files, group));
         offered.run();
         passes.awaitExpected();
         Map<Long, CompletableFuture<Segment.Piece>> sorting = new TreeMap<>();
@@ -90,8 +92,10 @@ final class SegmentBackfill {
     }
 
     /** By first file id, what queues each gap's sorting, in the order for that. */
-    private Map<Long, Supplier<CompletableFuture<Segment.Piece>>> offer(Segment segment, long rows, TaskGroup group) {
-        List<Gap> gaps = unsorted(segment, rows);
+    private Map<Long, Supplier<CompletableFuture<Segment.Piece>>> offer(
+            Segment segment, FileRows files, TaskGroup group) {
+        long rows = files.total();
+        List<Gap> gaps = unsorted(segment, files);
         gaps.sort(Comparator.comparingLong(Gap::rowsLeft).reversed());
         Map<Long, Supplier<CompletableFuture<Segment.Piece>>> sorts = new LinkedHashMap<>();
         // Small files are mostly recent uploads. Read all at once, they would swamp the stores that writers use.
@@ -132,32 +136,18 @@ final class SegmentBackfill {
                 .sum();
     }
 
-    /** Calls come in the order of the files, and after a takeover there may be hundreds, so each goes on from the last. */
-    private long rowsFrom(long fromId) {
-        rowsLeft = rowsLeftFromId < 0
-                ? retainedRows(fromId, term.state().index(index.id()).plan().fileIds())
-                : rowsLeft - retainedRows(rowsLeftFromId, fromId);
-        rowsLeftFromId = fromId;
-        return rowsLeft;
-    }
-
     private Sizes sizes(long segmentRows) {
         return Sizes.of(segmentRows, term, Enlisting.workersFor(term), pacer.rowsPerSecond());
     }
 
-    private List<Gap> unsorted(Segment segment, long segmentRows) {
-        Division division = new Division(segment, segmentRows);
+    private List<Gap> unsorted(Segment segment, FileRows files) {
+        Division division = new Division(segment, files);
         long from = segment.fromId();
         for (Segment.Piece done : segment.pieces().values()) {
             division.add(from, done.fromId());
             if (done.partial()) {
-                division.gaps.add(new Gap(
-                        done.fromId(),
-                        done.toId(),
-                        done.run(),
-                        false,
-                        0,
-                        division.queuedFrom(rowsFrom(done.fromId()))));
+                division.gaps.add(
+                        new Gap(done.fromId(), done.toId(), done.run(), false, 0, division.queuedFrom(done.fromId())));
             }
             from = done.toId();
         }
@@ -169,6 +159,7 @@ final class SegmentBackfill {
     private final class Division {
         final List<Gap> gaps = new ArrayList<>();
         private final NavigableMap<Long, Long> offered = passes.offeredAt(pacer.rowsPerSecond());
+        private final FileRows files;
         private final long segmentRows;
         private final Sizes sizes;
         private final long allRows;
@@ -176,10 +167,14 @@ final class SegmentBackfill {
         private final long firstPieceRows;
         private final long rowsInFirstPieces;
 
-        Division(Segment segment, long segmentRows) {
-            this.segmentRows = segmentRows;
+        Division(Segment segment, FileRows files) {
+            this.files = files;
+            this.segmentRows = files.total();
             this.sizes = sizes(segmentRows);
-            this.allRows = rowsFrom(segment.fromId());
+            this.allRows = segmentRows
+                    + retainedRows(
+                            segment.toId(),
+                            term.state().index(index.id()).plan().fileIds());
             int slots = term.board().slotsOf(Enlisting.workersFor(term));
             long pieceRows = sizes.pieceRows(segmentRows, allRows);
             boolean requestsBind = !term.node().store().distance().near() && pacer.rowsPerSecond() == 0;
@@ -190,9 +185,10 @@ final class SegmentBackfill {
             this.rowsInFirstPieces = mayGetCompany ? firstPieceRows * slots * ROUNDS_OF_FIRST_PIECES : 0;
         }
 
-        /** The segment is sorted from several fronts at once. Returns the rows that are left in all when a front reaches this place. */
-        long queuedFrom(long rowsToTheEnd) {
-            return allRows - (allRows - rowsToTheEnd) % Math.max(1, Math.ceilDiv(segmentRows, fronts)) * fronts;
+        /** The segment is sorted from several fronts at once. Returns the rows that are left in all when a front reaches this file. */
+        long queuedFrom(long id) {
+            return allRows
+                    - (segmentRows - files.rowsFrom(id)) % Math.max(1, Math.ceilDiv(segmentRows, fronts)) * fronts;
         }
 
         void add(long fromId, long toId) {
@@ -201,58 +197,42 @@ final class SegmentBackfill {
                 if (stretch.getKey() >= from && stretch.getValue() <= toId) {
                     divide(from, stretch.getKey());
                     from = stretch.getValue();
-                    add(
-                            stretch.getKey(),
-                            from,
-                            term.state().retainedFiles(stretch.getKey(), from).toList(),
-                            false,
-                            rowsFrom(stretch.getKey()));
+                    add(stretch.getKey(), from, false);
                 }
             }
             divide(from, toId);
         }
 
         private void divide(long fromId, long toId) {
-            if (fromId == toId) {
-                return;
-            }
-            TableState state = term.state();
-            long left = rowsFrom(fromId);
-            int mostFiles =
-                    sizes.mostFiles((int) state.retainedFiles(fromId, toId).count());
+            int mostFiles = sizes.mostFiles(files.between(fromId, toId).size());
             for (long start = fromId; start < toId; ) {
-                // Unpacked, all of a segment's files would take several times the heap that the table has for them.
-                List<DataFile> files =
-                        state.retainedFiles(start, toId).limit(mostFiles + 1L).toList();
-                long queued = queuedFrom(left);
+                List<FileRows.File> left = files.between(start, toId);
+                long queued = queuedFrom(start);
                 long pieceRows =
                         allRows - queued < rowsInFirstPieces ? firstPieceRows : sizes.pieceRows(segmentRows, queued);
-                List<DataFile> group = Groups.firstOfRows(files, pieceRows, mostFiles);
+                List<FileRows.File> group = Groups.firstOfRows(left, FileRows.File::rows, pieceRows, mostFiles);
                 long mostRowsAtOnce = steps.mostRowsAtOnce(sizes.stepRows(segmentRows, queued));
                 // A file that is sorted in steps has a piece to itself.
                 boolean stepped = !group.isEmpty() && group.getFirst().rows() > mostRowsAtOnce;
-                group = stepped
-                        ? group.subList(0, 1)
-                        : group.stream()
+                int count = stepped
+                        ? 1
+                        : (int) group.stream()
                                 .takeWhile(file -> file.rows() <= mostRowsAtOnce)
-                                .toList();
-                long end = group.size() == files.size()
-                        ? toId
-                        : files.get(group.size()).id();
-                add(start, end, group, stepped, left);
-                left -= gaps.getLast().rows();
+                                .count();
+                long end = count == left.size() ? toId : left.get(count).id();
+                add(start, end, stepped);
                 start = end;
             }
         }
 
-        private void add(long fromId, long toId, List<DataFile> files, boolean stepped, long rowsToTheEnd) {
+        private void add(long fromId, long toId, boolean stepped) {
             gaps.add(new Gap(
                     fromId,
                     toId,
                     stepped ? new Run(new long[0], new int[0], List.of()) : null,
-                    files.size() > IndexTasks.FILES_PER_TASK / 2,
-                    files.stream().mapToLong(DataFile::rows).sum(),
-                    queuedFrom(rowsToTheEnd)));
+                    files.between(fromId, toId).size() > IndexTasks.FILES_PER_TASK / 2,
+                    files.rowsFrom(fromId) - files.rowsFrom(toId),
+                    queuedFrom(fromId)));
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,17 +46,17 @@ public final class Groups {
     }
 
     public static List<List<DataFile>> ofRows(List<DataFile> files, long rows, int mostFiles) {
-        return packed(files, weight(rows, mostFiles));
+        return packed(files, weight(DataFile::rows, rows, mostFiles));
     }
 
     /** The first group of {@link #ofRows}, or no files if there are none. */
-    public static List<DataFile> firstOfRows(List<DataFile> files, long rows, int mostFiles) {
-        return first(files, weight(rows, mostFiles));
+    public static <T> List<T> firstOfRows(List<T> files, ToIntFunction<T> rowsOf, long rows, int mostFiles) {
+        return first(files, weight(rowsOf, rows, mostFiles));
     }
 
     /** Opening a file takes a few requests, so tiny files count as more rows than they have. */
-    private static ToDoubleFunction<DataFile> weight(long rows, int mostFiles) {
-        return file -> Math.max((double) file.rows() / rows, 1.0 / mostFiles);
+    private static <T> ToDoubleFunction<T> weight(ToIntFunction<T> rowsOf, long rows, int mostFiles) {
+        return file -> Math.max((double) rowsOf.applyAsInt(file) / rows, 1.0 / mostFiles);
     }
 
     private static <T> List<T> first(List<T> items, ToDoubleFunction<T> weight) {

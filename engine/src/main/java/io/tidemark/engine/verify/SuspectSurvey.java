@@ -13,7 +13,6 @@ import io.tidemark.store.Slice;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +47,7 @@ record SuspectSurvey(
     Page take(Readers readers, RunFileList files) {
         List<Run> runs = files.with(shards);
         List<EntryRange> steps = range.divide(runs, index.covering(), stepEntries);
-        Entries entries = new Entries(pageRows);
+        Entries entries = new Entries(pageRows, new RecordSort(new Strides(readers.scheduler()::giveWay)));
         LongStream.Builder page = LongStream.builder();
         long room = pageRows;
         for (int step = start.step(); step < steps.size(); step++) {
@@ -73,7 +72,7 @@ record SuspectSurvey(
             Readers readers, List<Run> runs, EntryRange step, Entries entries, LongConsumer suspects) {
         entries.clear();
         step.scan(readers, index, runs, false, entries);
-        long[] shared = entries.sharedHashes(new Strides(readers.scheduler()::giveWay));
+        long[] shared = entries.sharedHashes();
         RunReader.EntryConsumer sift = (hash, fileId, position) -> {
             if (Arrays.binarySearch(shared, hash) >= 0) {
                 suspects.accept(Address.of(fileId, position));
@@ -93,19 +92,23 @@ record SuspectSurvey(
 
     private static final class Entries implements RunReader.EntryConsumer {
         private final int mostRepeats;
+        private final RecordSort sort;
         private long[] hashes = new long[16];
         private long[] addresses = new long[16];
         private long[] sorted = {};
         private int count;
         private long repeats;
+        private boolean ascending;
         private boolean incomplete;
 
-        Entries(int mostRepeats) {
+        Entries(int mostRepeats, RecordSort sort) {
+            this.sort = sort;
             this.mostRepeats = mostRepeats;
         }
 
         void clear() {
             count = 0;
+            ascending = true;
             incomplete = false;
         }
 
@@ -121,6 +124,7 @@ record SuspectSurvey(
                 hashes = Arrays.copyOf(hashes, count + count / 2);
                 addresses = Arrays.copyOf(addresses, hashes.length);
             }
+            ascending &= count == 0 || hashes[count - 1] <= keyHash;
             hashes[count] = keyHash;
             addresses[count++] = Address.of(fileId, position);
         }
@@ -132,19 +136,22 @@ record SuspectSurvey(
         }
 
         /** In ascending order. */
-        long[] sharedHashes(Strides strides) {
+        long[] sharedHashes() {
             if (sorted.length < count) {
                 sorted = new long[hashes.length];
             }
             System.arraycopy(hashes, 0, sorted, 0, count);
             // Those of one run of the hash layout are in order already.
-            if (IntStream.range(1, count).anyMatch(i -> sorted[i] < sorted[i - 1])) {
-                new RecordSort(strides).sort(sorted, 0, count, 0);
+            if (!ascending) {
+                sort.sort(sorted, 0, count, 0);
             }
-            return IntStream.range(1, count)
-                    .filter(i -> sorted[i] == sorted[i - 1] && (i == 1 || sorted[i] != sorted[i - 2]))
-                    .mapToLong(i -> sorted[i])
-                    .toArray();
+            LongStream.Builder shared = LongStream.builder();
+            for (int i = 1; i < count; i++) {
+                if (sorted[i] == sorted[i - 1] && (i == 1 || sorted[i] != sorted[i - 2])) {
+                    shared.add(sorted[i]);
+                }
+            }
+            return shared.build().toArray();
         }
     }
 }

@@ -16,6 +16,12 @@ final class SortedBlock extends Block {
     private final Streams streams;
     private int walkedKey;
 
+    // The key that was hashed last, and its entries. A scan asks for each of them in turn.
+    private int hashedKey;
+    private int hashedFrom;
+    private int hashedTo;
+    private long hash;
+
     /** A block's parts, while it is being decoded. */
     private static final class Streams {
         long[] sharedLengths = {};
@@ -43,6 +49,7 @@ final class SortedBlock extends Block {
         super.clear();
         keys = 0;
         walkedKey = 0;
+        hashedTo = 0;
     }
 
     @Override
@@ -52,6 +59,7 @@ final class SortedBlock extends Block {
         keys = Objects.checkIndex(head & ~SortedEncoder.BY_FIELD, entries + 1);
         size = entries;
         walkedKey = 0;
+        hashedTo = 0;
         reserve();
         int at = start + Short.BYTES;
         if (!byField) {
@@ -180,8 +188,14 @@ final class SortedBlock extends Block {
 
     @Override
     long keyHash(int entry) {
-        int key = keyOf(entry);
-        return KeyHash.of(keyBytes, keyOffsets[key], keyOffsets[key + 1]);
+        if (entry < hashedFrom || entry >= hashedTo) {
+            int key = entry == hashedTo && entry > 0 ? hashedKey + 1 : keyOf(entry);
+            hash = KeyHash.of(keyBytes, keyOffsets[key], keyOffsets[key + 1]);
+            hashedKey = key;
+            hashedFrom = firstEntries[key];
+            hashedTo = firstEntries[key + 1];
+        }
+        return hash;
     }
 
     @Override
@@ -214,6 +228,7 @@ final class SortedBlock extends Block {
             }
             keyStart = keyEnd;
         }
+        hashedTo = 0;
         keys = keptKeys;
         size = kept;
     }
