@@ -323,16 +323,43 @@ public final class KeyBuffer {
         int slot = count + 1 - from;
         int end = size;
         for (int i = from; i < to; i++) {
-            int start = bounds[i] + gap;
-            int length = bounds[i + 1] - start;
-            if (length == 0 || source[start] == 0) {
-                target[end++] = 0;
-            }
-            end = copy(source, start, length, target, end);
+            end = copyAsLast(source, bounds[i] + gap, bounds[i + 1], target, end);
             ends[slot + i] = end;
         }
         size = end;
         count += to - from;
+    }
+
+    /** As {@link #putAll(byte[], int[], int, int, int)}, for the values whose indexes are {@code indexes[from]} and so on. */
+    public void putPicked(byte[] source, int[] bounds, int gap, int[] indexes, int from, int to) {
+        reserveKeys(to - from);
+        reserve(bytesOfPicked(bounds, indexes, from, to) + (to - from));
+        byte[] target = bytes;
+        int[] ends = offsets;
+        int slot = count + 1 - from;
+        int end = size;
+        for (int i = from; i < to; i++) {
+            end = copyAsLast(source, bounds[indexes[i]] + gap, bounds[indexes[i] + 1], target, end);
+            ends[slot + i] = end;
+        }
+        size = end;
+        count += to - from;
+    }
+
+    private static int copyAsLast(byte[] source, int start, int end, byte[] target, int offset) {
+        int at = offset;
+        if (start == end || source[start] == 0) {
+            target[at++] = 0;
+        }
+        return copy(source, start, end - start, target, at);
+    }
+
+    private static long bytesOfPicked(int[] bounds, int[] indexes, int from, int to) {
+        long total = SHORT_BYTES;
+        for (int i = from; i < to; i++) {
+            total += bounds[indexes[i] + 1] - bounds[indexes[i]];
+        }
+        return total;
     }
 
     /** Appends keys of another buffer as whole keys: those whose indexes are {@code indexes[from]} and so on. */
@@ -340,11 +367,7 @@ public final class KeyBuffer {
         reserveKeys(to - from);
         byte[] sourceBytes = source.bytes;
         int[] bounds = source.offsets;
-        long total = SHORT_BYTES;
-        for (int i = from; i < to; i++) {
-            total += bounds[indexes[i] + 1] - bounds[indexes[i]];
-        }
-        reserve(total);
+        reserve(bytesOfPicked(bounds, indexes, from, to));
         byte[] target = bytes;
         int[] ends = offsets;
         int slot = count + 1 - from;

@@ -21,6 +21,7 @@ public final class Page {
 
     final PlainValues plain = new PlainValues();
     byte[] decompressed = {};
+    private byte @Nullable [] reusedForDictionaries;
     int[] repetitions = NO_INTS;
     int[] definitions = NO_INTS;
     int[] ids = NO_INTS;
@@ -68,10 +69,29 @@ public final class Page {
         fewValuesWanted = few;
     }
 
+    /** From now on each dictionary spoils the one before. Some writers put nearly all values there. */
+    public void reuseDictionaries() {
+        reusedForDictionaries = new byte[0];
+    }
+
     /** Spoils the page, and lets others use its memory. */
     public void release() {
         Buffers.giveBack(decompressed);
         decompressed = new byte[0];
+        if (reusedForDictionaries != null) {
+            Buffers.giveBack(reusedForDictionaries);
+            reuseDictionaries();
+        }
+    }
+
+    byte[] roomForDictionary(int size) {
+        if (reusedForDictionaries == null) {
+            return new byte[size];
+        }
+        if (reusedForDictionaries.length < size) {
+            reusedForDictionaries = Buffers.grow(reusedForDictionaries, 0, withHeadroom(size));
+        }
+        return reusedForDictionaries;
     }
 
     public int count() {

@@ -56,8 +56,8 @@ final class PageDecoder {
         return encoding == Encoding.PLAIN_DICTIONARY || encoding == Encoding.RLE_DICTIONARY;
     }
 
-    /** The result shares no memory with the input, so it can be cached. */
-    static PlainValues dictionary(Chunk chunk, PageHeader header, ByteBuffer body) throws IOException {
+    /** The result shares no memory with the input, so it can be cached unless the page reuses dictionaries. */
+    static PlainValues dictionary(Chunk chunk, PageHeader header, ByteBuffer body, Page page) throws IOException {
         DictionaryPageHeader details = header.getDictionary_page_header();
         if (details.getEncoding() != Encoding.PLAIN && details.getEncoding() != Encoding.PLAIN_DICTIONARY) {
             throw new IllegalArgumentException("a dictionary cannot be " + details.getEncoding());
@@ -65,14 +65,14 @@ final class PageDecoder {
         int size = header.getUncompressed_page_size();
         byte[] bytes = chunk.codec() == CompressionCodec.UNCOMPRESSED
                 ? Arrays.copyOfRange(body.array(), body.position(), body.limit())
-                : new byte[size];
+                : page.roomForDictionary(size);
         if (chunk.codec() != CompressionCodec.UNCOMPRESSED && size > 0) {
             Codecs.decompress(chunk.codec(), body, bytes, size);
         }
         PlainValues dictionary = new PlainValues();
         plain(
                 chunk.leaf(),
-                ByteBuffer.wrap(bytes),
+                ByteBuffer.wrap(bytes, 0, chunk.codec() == CompressionCodec.UNCOMPRESSED ? bytes.length : size),
                 checkedCount(details.getNum_values(), Page.MAX_ENTRIES),
                 dictionary);
         return dictionary;
@@ -119,8 +119,7 @@ final class PageDecoder {
             return body;
         }
         if (page.decompressed.length < size) {
-            page.release();
-            page.decompressed = Buffers.take(Page.withHeadroom(size));
+            page.decompressed = Buffers.grow(page.decompressed, 0, Page.withHeadroom(size));
         }
         if (size != 0) {
             Codecs.decompress(codec, body, page.decompressed, size);

@@ -285,7 +285,7 @@ public final class PageStream implements Pages {
     private boolean decode(PageHeader header, ByteBuffer body) {
         try {
             switch (header.getType()) {
-                case DICTIONARY_PAGE -> dictionary = PageDecoder.dictionary(chunk, header, body);
+                case DICTIONARY_PAGE -> dictionary = PageDecoder.dictionary(chunk, header, body, page);
                 case DATA_PAGE, DATA_PAGE_V2 -> {
                     PageDecoder.data(chunk, header, body, dictionary, page);
                     return page.count() > 0;

@@ -54,6 +54,12 @@ final class GroupScan {
                 : BUFFER_BYTES;
     }
 
+    /** For a reader that keeps nothing of a group's dictionaries. */
+    GroupScan reusingDictionaries() {
+        pages.forEach(Page::reuseDictionaries);
+        return this;
+    }
+
     boolean hasNext() {
         return !loaded.isEmpty()
                 || (nextGroup < file.footer().groups().size()

@@ -257,7 +257,16 @@ final class KeyColumn {
         if (values == 0) {
             return;
         }
-        if (stream.page().usesDictionary()) {
+        if (stream.page().usesDictionary() && picksFrom(stream.page().values())) {
+            PlainValues dictionary = stream.page().values();
+            keys.putPicked(
+                    dictionary.bytes(),
+                    dictionary.bounds(),
+                    Integer.BYTES,
+                    stream.page().ids(),
+                    value,
+                    value + values);
+        } else if (stream.page().usesDictionary()) {
             keys.putAll(known, stream.page().ids(), value, value + values);
         } else {
             convert(stream, value, value + values, keys);
@@ -331,12 +340,24 @@ final class KeyColumn {
 
     private void learn(PageStream stream, PlainValues dictionary) {
         known.clear();
-        longestKnown = 0;
-        convert(stream, 0, dictionary.count(), known);
-        int[] offsets = known.batch().offsets();
-        for (int i = 0; i < dictionary.count(); i++) {
-            longestKnown = Math.max(longestKnown, offsets[i + 1] - offsets[i]);
+        if (!picksFrom(dictionary)) {
+            convert(stream, 0, dictionary.count(), known);
         }
+        int[] bounds =
+                picksFrom(dictionary) ? dictionary.bounds() : known.batch().offsets();
+        int longest = 0;
+        for (int i = 0; i < dictionary.count(); i++) {
+            longest = Math.max(longest, bounds[i + 1] - bounds[i]);
+        }
+        longestKnown = longest;
         knownDictionary = dictionary;
+    }
+
+    /** Then the dictionary needs no encoding, which would copy each value once more. */
+    private boolean picksFrom(PlainValues dictionary) {
+        return last
+                && functions == null
+                && !dictionary.fixedWidth()
+                && Objects.requireNonNull(flat).conversion().keepsBytes();
     }
 }

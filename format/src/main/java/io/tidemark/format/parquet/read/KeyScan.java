@@ -58,7 +58,7 @@ public final class KeyScan {
         this.elements = projected.stream().anyMatch(Column::inList) ? new ElementKeys(projected, joined, memory) : null;
         this.keyColumns = keyColumns;
         this.groups =
-                new GroupScan(file, projection, counted.after(file.stored().heapRoom()));
+                new GroupScan(file, projection, counted.after(file.stored().heapRoom())).reusingDictionaries();
         for (int i = 0; i < projected.size(); i++) {
             columns.add(new KeyColumn(
                     projected.get(i),

@@ -23,6 +23,11 @@ enum BytesConversion implements Conversion {
     }
 
     @Override
+    public boolean keepsBytes() {
+        return true;
+    }
+
+    @Override
     public void keys(PlainValues values, int from, int to, KeyBuffer keys, boolean last) {
         if (values.fixedWidth() || from == to) {
             Conversion.super.keys(values, from, to, keys, last);

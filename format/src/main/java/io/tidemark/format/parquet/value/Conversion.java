@@ -15,6 +15,11 @@ public interface Conversion {
         return this;
     }
 
+    /** Whether a value's key in the last place is what {@link KeyBuffer#putPicked} makes of its stored bytes. */
+    default boolean keepsBytes() {
+        return false;
+    }
+
     /** Puts and ends a key for each of the values from one index up to another. */
     default void keys(PlainValues values, int from, int to, KeyBuffer keys, boolean last) {
         for (int i = from; i < to; i++) {
