@@ -1,6 +1,7 @@
 package io.tidemark.core;
 
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,6 +27,8 @@ public final class JobCosts {
     private record Account(LongAdder cpuNanos, LongAdder requests, LongAdder bytes) {}
 
     private static final class Meter {
+        private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
         final Account account;
         private long readNanos;
 
@@ -34,7 +37,7 @@ public final class JobCosts {
         }
 
         void resume() {
-            readNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            readNanos = THREADS.getCurrentThreadCpuTime();
         }
 
         void pause() {

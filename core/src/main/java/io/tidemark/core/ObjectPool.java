@@ -1,6 +1,6 @@
 package io.tidemark.core;
 
-import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -14,12 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Large objects that wait to be used again. A virtual machine can take longer to hand out a fresh page than a build takes
- * to fill it. The collector takes spares back when memory runs short.
+ * to fill it. The collector takes all spares back when it sweeps its old generation. Soft references would keep those
+ * of a build's sorting through its merge, and leave it so little room that it sweeps every second.
  *
  * @param <K> spares of one kind are interchangeable
  */
 public final class ObjectPool<K, T> {
-    private final Map<K, Deque<SoftReference<T>>> byKind = new HashMap<>();
+    private final Map<K, Deque<WeakReference<T>>> byKind = new HashMap<>();
 
     public T take(K kind, Supplier<T> make) {
         T spare = poll(kind);
@@ -28,9 +29,9 @@ public final class ObjectPool<K, T> {
 
     /** Takes the smallest spare that has the wanted size, or else the largest, so that few have to grow. */
     public synchronized Optional<T> takeFitting(K kind, ToLongFunction<T> size, long wanted) {
-        Deque<SoftReference<T>> spares = byKind.getOrDefault(kind, new ArrayDeque<>());
+        Deque<WeakReference<T>> spares = byKind.getOrDefault(kind, new ArrayDeque<>());
         Optional<T> best = spares.stream()
-                .map(SoftReference::get)
+                .map(WeakReference::get)
                 .filter(Objects::nonNull)
                 .min(Comparator.comparing((T spare) -> size.applyAsLong(spare) < wanted)
                         .thenComparingLong(spare -> Math.abs(size.applyAsLong(spare) - wanted)));
@@ -40,11 +41,11 @@ public final class ObjectPool<K, T> {
 
     /** Nothing else may use the object from here on. */
     public synchronized void giveBack(K kind, T spare) {
-        byKind.computeIfAbsent(kind, unused -> new ArrayDeque<>()).push(new SoftReference<>(spare));
+        byKind.computeIfAbsent(kind, unused -> new ArrayDeque<>()).push(new WeakReference<>(spare));
     }
 
     private synchronized @Nullable T poll(K kind) {
-        Deque<SoftReference<T>> spares = byKind.get(kind);
+        Deque<WeakReference<T>> spares = byKind.get(kind);
         T spare = null;
         while (spare == null && spares != null && !spares.isEmpty()) {
             spare = spares.pop().get();
