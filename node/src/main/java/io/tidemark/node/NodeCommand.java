@@ -64,7 +64,7 @@ public final class NodeCommand implements Callable<Integer> {
         Node node;
         try {
             if (options.role.works() && options.slots(false) > 1) {
-                PromotionLead.start(options.slots(false));
+                PromotionLead.start(options.slots(false), besideServers);
                 Thread.ofPlatform().name("warm-up").daemon().start(() -> {
                     if (besideServers) {
                         LowPriority.forThisThread();

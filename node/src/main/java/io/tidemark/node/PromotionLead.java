@@ -36,17 +36,21 @@ final class PromotionLead {
     private final long leadBytes;
     private long reachedBytes;
 
-    PromotionLead(int slots) {
-        this.leadBytes = Math.min(LONGEST_LEAD_BYTES, slots * LEAD_BYTES_PER_SLOT);
+    /**
+     * @param sharesMachine a worker that has its machine to itself maps all that {@code -Xms} asks for, since a large build fills
+     *     gigabytes in seconds
+     */
+    PromotionLead(int slots, boolean sharesMachine) {
+        this.leadBytes = sharesMachine ? Math.min(LONGEST_LEAD_BYTES, slots * LEAD_BYTES_PER_SLOT) : Long.MAX_VALUE / 2;
     }
 
     /** Does nothing under another collector or system. */
-    static void start(int slots) {
+    static void start(int slots, boolean sharesMachine) {
         Optional<MemoryPoolMXBean> old = ManagementFactory.getMemoryPoolMXBeans().stream()
                 .filter(pool -> pool.getName().equals("PS Old Gen"))
                 .findFirst();
         if (old.isPresent() && System.getProperty("os.name").equals("Linux")) {
-            PromotionLead lead = new PromotionLead(slots);
+            PromotionLead lead = new PromotionLead(slots, sharesMachine);
             for (int i = 0; i < Math.clamp(slots / SLOTS_PER_THREAD, 1, MOST_THREADS); i++) {
                 Thread.ofPlatform().name("heap-lead").daemon().start(() -> lead.keep(old.get()));
             }

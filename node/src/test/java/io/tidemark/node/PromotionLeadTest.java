@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class PromotionLeadTest {
     private static final long MIB = 1 << 20;
 
-    private final PromotionLead lead = new PromotionLead(2);
+    private PromotionLead lead = new PromotionLead(2, true);
 
     @Test
     void itKeepsAheadOfWhatIsUsedAndWithinWhatIsCommitted() {
@@ -16,6 +16,12 @@ class PromotionLeadTest {
         assertThat(stepsInMib(100, 1000)).isEmpty();
         assertThat(stepsInMib(500, 1000)).startsWith(496).endsWith(608);
         assertThat(stepsInMib(990, 1000)).containsExactly(976);
+    }
+
+    @Test
+    void aWorkerWithItsOwnMachineMapsAllThatIsCommitted() {
+        lead = new PromotionLead(2, false);
+        assertThat(stepsInMib(10, 8000)).hasSize(500).endsWith(7984);
     }
 
     private long[] stepsInMib(long used, long committed) {
