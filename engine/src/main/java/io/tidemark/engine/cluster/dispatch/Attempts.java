@@ -29,6 +29,9 @@ final class Attempts {
     /** The worker whose turn it is may have all its slots stuck. */
     private static final long LONGEST_TURN_NANOS = Duration.ofSeconds(30).toNanos();
 
+    private static final long OUTAGE_MEMORY_NANOS = Duration.ofMinutes(2).toNanos();
+    private static final int WORKERS_PER_WITNESS_OF_AN_OUTAGE = 8;
+
     private final Map<String, Integer> tries = new HashMap<>();
     private final Map<WorkerState, Failure> failures = new LinkedHashMap<>();
     private int failedTries;
@@ -44,6 +47,9 @@ final class Attempts {
         lost(seat, nowNanos);
         failures.put(seat, failure);
         failedTries++;
+        if (StoreFault.behind(failure.toException()).isPresent()) {
+            seat.storeFailedNanos = nowNanos;
+        }
     }
 
     boolean hasFailed(WorkerState seat) {
@@ -51,13 +57,24 @@ final class Attempts {
     }
 
     /** Another worker has done the task, so the fault was theirs. */
-    void blame(WorkerState succeeded, long nowNanos) {
+    void blame(WorkerState succeeded, Collection<WorkerState> all, long nowNanos) {
         failures.remove(succeeded);
         // The server has confirmed what is reported as missing, so the other worker only had a copy.
         failures.values().removeIf(failure -> failure.toException() instanceof MissingObjectException);
-        // A store that asks for fewer requests refuses whoever comes at the wrong moment.
-        failures.values().removeIf(failure -> StoreFault.is(StoreFault.Kind.THROTTLED, failure.toException()));
+        failures.values().removeIf(failure -> isTheStoresDoing(failure, all, nowNanos));
         failures.forEach((seat, failure) -> seat.standing.setAside(failure, nowNanos));
+    }
+
+    /** A store that asks for fewer requests, or that is away for a while, fails whoever comes at the wrong moment. */
+    private static boolean isTheStoresDoing(Failure failure, Collection<WorkerState> all, long nowNanos) {
+        long failedLately = all.stream()
+                .filter(seat -> seat.storeFailedNanos instanceof Long last && nowNanos - last < OUTAGE_MEMORY_NANOS)
+                .count();
+        boolean outage = failedLately > Math.max(1, all.size() / WORKERS_PER_WITNESS_OF_AN_OUTAGE);
+        return StoreFault.behind(failure.toException())
+                .filter(fault ->
+                        fault.kind() == StoreFault.Kind.THROTTLED || (outage && fault.kind() != StoreFault.Kind.DENIED))
+                .isPresent();
     }
 
     /** Those who have tried least go first, and among them those who are set aside go last. */

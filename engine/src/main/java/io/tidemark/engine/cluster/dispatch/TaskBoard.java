@@ -280,7 +280,7 @@ public final class TaskBoard implements StoreQueues.Workers {
             if (failure == null) {
                 seat.standing.didTask(now);
                 ticket.group.doneBy.add(seat.worker);
-                ticket.attempts.blame(seat, now);
+                ticket.attempts.blame(seat, seats.values(), now);
                 ticket.succeeded = true;
                 casualties.succeeded(ticket);
                 if (ownDeaths != null) {

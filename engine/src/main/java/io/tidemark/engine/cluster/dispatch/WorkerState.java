@@ -50,6 +50,11 @@ final class WorkerState {
 
     List<String> toldOfPeers = List.of();
     long restUntilNanos;
+
+    /** When a store last failed one of its tasks. */
+    @Nullable
+    Long storeFailedNanos;
+
     /** Writes read it without the board. */
     volatile long toldToStandUntilNanos;
 

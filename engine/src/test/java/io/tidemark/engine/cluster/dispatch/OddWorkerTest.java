@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OddWorkerTest {
     private static final Failure DAMAGE =
@@ -71,6 +72,20 @@ class OddWorkerTest {
 
         assertThat(task.join().failure()).isNull();
         assertThat(board.setAside()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWorkerIsBlamedForASilentStoreOnlyIfItAloneFoundItSo(boolean anotherDidToo) {
+        join("first", "second", "third");
+        submit();
+        Failure silence = Failure.of(StoreFault.ofRead(StoreFault.Kind.FAILED, "s3://lake/0.parquet", "no answer"));
+
+        work("first", silence);
+        work("second", anotherDidToo ? silence : null);
+        work("third", null);
+
+        assertThat(board.setAside().keySet()).isEqualTo(anotherDidToo ? Set.of() : Set.of("first"));
     }
 
     @Test
