@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** What one process knows of the workers that keep a backfill's pieces. */
 public final class PieceKeepers {
     private static final Duration SHUN_TIME = Duration.ofSeconds(30);
+
+    /** For a keeper that has answered since it was last shunned. It has probably only paused, and its stand-in reads much more than is asked. */
+    private static final Duration FIRST_SHUN_TIME = Duration.ofSeconds(2);
     /** With this many, and fewer that answer, a firewall is likely. Finding each of hundreds silent would take longer than the merge. */
     private static final int MOST_SHUNNED = 8;
 
@@ -30,8 +33,9 @@ public final class PieceKeepers {
     private final Deque<CompletableFuture<?>> lastFetches = new ArrayDeque<>();
     private final Scheduler scheduler;
     private final @Nullable String url;
-    private final Map<String, Long> shunnedSinceNanos = new ConcurrentHashMap<>();
+    private final Map<String, Long> shunnedUntilNanos = new ConcurrentHashMap<>();
     private final Set<String> answering = ConcurrentHashMap.newKeySet();
+    private final Set<String> greeted = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Set<String> present;
 
     public PieceKeepers(Scheduler scheduler, @Nullable String url) {
@@ -48,8 +52,9 @@ public final class PieceKeepers {
     public void notePresent(List<String> urls) {
         Set<String> now = Set.copyOf(urls);
         present = now;
-        shunnedSinceNanos.keySet().retainAll(now);
+        shunnedUntilNanos.keySet().retainAll(now);
         answering.retainAll(now);
+        greeted.retainAll(now);
     }
 
     public boolean isThere(String keeper) {
@@ -62,10 +67,20 @@ public final class PieceKeepers {
         return present != null && isThere(keeper) && !answering.isEmpty();
     }
 
+    /** A few workers that it has not called yet. Each is given once. */
+    public List<String> takeStrangers(int most) {
+        return Objects.requireNonNullElse(present, Set.<String>of()).stream()
+                .filter(other -> !other.equals(url) && !answering.contains(other))
+                .sorted(Comparator.comparingLong(other -> KeyHash.of((url + other).getBytes(StandardCharsets.UTF_8))))
+                .filter(greeted::add)
+                .limit(most)
+                .toList();
+    }
+
     /** All workers choose the same one for a keeper, so that its pieces leave the store once. */
     public Optional<String> standInFor(String keeper) {
         return Objects.requireNonNullElse(present, Set.<String>of()).stream()
-                .filter(other -> !shunnedSinceNanos.containsKey(other))
+                .filter(other -> !shunnedUntilNanos.containsKey(other))
                 .max(Comparator.comparingLong(other -> KeyHash.of((keeper + other).getBytes(StandardCharsets.UTF_8))))
                 .filter(this::isThere);
     }
@@ -84,7 +99,19 @@ public final class PieceKeepers {
 
     public void shun(String keeper) {
         answering.remove(keeper);
-        shunnedSinceNanos.put(keeper, scheduler.nanoTime());
+        shunFor(SHUN_TIME, keeper);
+    }
+
+    /** Calls that were under way together count as one. A keeper that a server misses is asked again as soon as it is back. */
+    public void noteSilence(String keeper) {
+        Set<String> known = present;
+        if ((known == null || known.contains(keeper)) && !shunnedUntilNanos.containsKey(keeper)) {
+            shunFor(answering.remove(keeper) ? FIRST_SHUN_TIME : SHUN_TIME, keeper);
+        }
+    }
+
+    private void shunFor(Duration time, String keeper) {
+        shunnedUntilNanos.put(keeper, scheduler.nanoTime() + time.toNanos());
     }
 
     public void heardFrom(String keeper) {
@@ -93,8 +120,8 @@ public final class PieceKeepers {
 
     public boolean mayAsk(String keeper) {
         long now = scheduler.nanoTime();
-        shunnedSinceNanos.values().removeIf(since -> now - since > SHUN_TIME.toNanos());
-        return !shunnedSinceNanos.containsKey(keeper)
-                && shunnedSinceNanos.size() < Math.max(MOST_SHUNNED, answering.size());
+        shunnedUntilNanos.values().removeIf(until -> now - until > 0);
+        return !shunnedUntilNanos.containsKey(keeper)
+                && shunnedUntilNanos.size() < Math.max(MOST_SHUNNED, answering.size());
     }
 }

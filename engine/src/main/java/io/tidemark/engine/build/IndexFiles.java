@@ -62,6 +62,9 @@ public record IndexFiles(
     public Shards run(NodeContext node) {
         Map<IndexSpec, Rider> all = new LinkedHashMap<>(Map.of(index, new Rider(index, purpose, output)));
         Objects.requireNonNullElse(riders, List.<Rider>of()).forEach(rider -> all.put(rider.index, rider));
+        if (purpose == Purpose.PIECE_OF_MANY) {
+            PieceExchange.greetKeepers(node);
+        }
         Map<Long, Shards> written = new TreeMap<>();
         try (RunWriter.Pass pass = node.runWriter()
                 .pass(

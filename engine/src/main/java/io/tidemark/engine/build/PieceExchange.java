@@ -52,12 +52,30 @@ public final class PieceExchange {
     private static final Duration MOST_PATIENCE = Duration.ofSeconds(20);
     private static final Duration BETWEEN_DOUBTS = Duration.ofMillis(250);
     private static final int PARALLEL_REQUESTS = 16;
+    private static final int GREETINGS_PER_TASK = 4;
     private static final double BYTES_PER_REQUEST = 2 << 20;
 
     /** In the cache, marks a piece whose slices a worker did not give. It may give the small ones, and not the large. */
     private record Forgotten(OwnObject origin, String worker, boolean small) implements CacheKey {}
 
     private PieceExchange() {}
+
+    /**
+     * Calls a few other workers in the background, while pieces are still being sorted. A large build's merges all begin at once,
+     * and can then tell a keeper that is slow from one that cannot be reached.
+     */
+    static void greetKeepers(NodeContext node) {
+        for (String keeper : node.pieces().takeStrangers(GREETINGS_PER_TASK)) {
+            node.scheduler().start(() -> {
+                try {
+                    node.transport().askWorker(keeper, PieceReply.request(List.of()), MOST_PATIENCE);
+                    node.pieces().heardFrom(keeper);
+                } catch (TidemarkException silent) {
+                    LOG.debug("A worker does not answer a greeting: {}", silent.getMessage());
+                }
+            });
+        }
+    }
 
     /** The keeper's end. */
     public static byte[] answer(NodeContext node, byte[] request) {
@@ -207,7 +225,8 @@ public final class PieceExchange {
             try {
                 reply = ask(keeper, reads);
             } catch (TidemarkException silent) {
-                node.pieces().shun(keeper);
+                LOG.info("Merges do without the pieces of a worker for now. {}", silent.getMessage());
+                node.pieces().noteSilence(keeper);
                 return false;
             }
             if (!PieceReply.fill(reads, reply)) {
