@@ -37,6 +37,14 @@ public final class Locations {
         }
     }
 
+    /** A folder's URI as {@code follow} takes it, from a path that is not percent-encoded. */
+    static String asUri(String path) {
+        String plain = canonical(path);
+        return plain.startsWith("file:///")
+                ? Path.of(plain.substring("file://".length())).toUri().toString()
+                : plain;
+    }
+
     /** Takes a path that is not percent-encoded. */
     public static String canonical(String path) {
         return HADOOP_S3.matcher(LOCAL.matcher(path).replaceFirst("file:///")).replaceFirst("s3://");

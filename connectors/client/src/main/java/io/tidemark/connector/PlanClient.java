@@ -1,6 +1,7 @@
 package io.tidemark.connector;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Json;
 import io.tidemark.client.http.Reply;
@@ -19,10 +20,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Asks a cluster for plans. It never fails a query: whatever goes wrong is a reason to scan. Threads can share one. */
+/** Asks a cluster for plans. Unless an index is required, it never fails a query: whatever goes wrong is a reason to scan. Threads can share one. */
 public final class PlanClient implements AutoCloseable {
     /** How long a call looks for a server that shows signs of life. */
     private static final Duration PATIENCE = Duration.ofSeconds(1);
@@ -30,8 +32,11 @@ public final class PlanClient implements AutoCloseable {
     /** A process's first call also loads the HTTP client. */
     private static final Duration FIRST_WAIT = Duration.ofSeconds(3);
 
+    static final String TABLES = "/v1/plans/tables";
+
     private record Listed(String name, List<Field> fields, String layout, List<Integer> covered) {}
 
+    private final Supplier<TidemarkClient> forStatements;
     private final Servers servers;
     private final Duration timeout;
     private final KnownIndexes known;
@@ -51,6 +56,7 @@ public final class PlanClient implements AutoCloseable {
     public PlanClient(String uris, @Nullable String token, Duration timeout) {
         this.servers = connect(uris, token, PATIENCE);
         this.timeout = timeout;
+        this.forStatements = () -> SqlIndexes.connect(uris, token, timeout);
         this.known = new KnownIndexes(
                 source -> CompletableFuture.supplyAsync(() -> list(source), calls)
                         .exceptionally(failure -> new Indexes(List.of(), whyOf(failure))),
@@ -59,8 +65,47 @@ public final class PlanClient implements AutoCloseable {
     }
 
     public static Servers connect(String uris, @Nullable String token, Duration patience) {
-        return new Servers(
-                Stream.of(uris.split(",")).map(String::strip).map(URI::create).toList(), token, null, patience);
+        return new Servers(serversIn(uris), token, null, patience);
+    }
+
+    static List<URI> serversIn(String uris) {
+        return Stream.of(uris.split(",")).map(String::strip).map(URI::create).toList();
+    }
+
+    /** For one statement, whose caller closes it. */
+    public SqlIndexes indexesOf(EngineTable table) {
+        return new SqlIndexes(forStatements.get(), table);
+    }
+
+    /** As {@link #indexes}, but never an old answer, for a query that would fail on one. */
+    public Indexes currentIndexes(Source source) {
+        try {
+            return list(source);
+        } catch (TidemarkException e) {
+            return new Indexes(List.of(), String.valueOf(e.getMessage()));
+        }
+    }
+
+    /**
+     * Returns only if the cluster says that it does not follow the table.
+     *
+     * @param reason why the query would scan
+     * @param setting the one that asks for an index
+     * @throws IndexRequired otherwise
+     */
+    public void refuseScan(Source source, String table, String reason, String setting) {
+        String refusal = "Cannot scan " + table + ", since " + setting + " is on";
+        JsonNode followers;
+        try {
+            followers = send(
+                    Call.post(TABLES, Map.of("source", source)), body -> Json.MAPPER.readTree(body.readAllBytes()));
+        } catch (TidemarkException e) {
+            throw new IndexRequired(
+                    refusal + " and Tidemark cannot say whether it follows the table: " + e.getMessage());
+        }
+        if (!followers.required("tables").isEmpty()) {
+            throw new IndexRequired(refusal + ". It has " + reason);
+        }
     }
 
     public Servers servers() {

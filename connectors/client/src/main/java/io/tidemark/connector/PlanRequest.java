@@ -32,6 +32,11 @@ public record PlanRequest(
         return new PlanRequest(source, snapshotId, manifestList, filter, rows, catchUp, nameMapping, mapsLoosely);
     }
 
+    /** For a query that must not scan, however little that would cost. */
+    public PlanRequest withAnyRows() {
+        return withMaxRows(Long.MAX_VALUE);
+    }
+
     public PlanRequest withWait(Duration longest) {
         return new PlanRequest(source, snapshotId, manifestList, filter, maxRows, longest, nameMapping, mapsLoosely);
     }

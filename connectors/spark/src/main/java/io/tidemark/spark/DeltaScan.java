@@ -77,7 +77,7 @@ final class DeltaScan implements SourceScan<AddFile> {
 
     @Override
     public Source source() {
-        if (leaf.isStreaming() || !(relation.location() instanceof PreparedDeltaFileIndex || isOfTransaction())) {
+        if (searchedTable().isEmpty()) {
             throw new NoIndex("this scan does not read the rows of one version");
         }
         if (leaf.conf().caseSensitiveAnalysis() && index().metadata().columnMappingMode() instanceof NoMapping$) {
@@ -85,7 +85,15 @@ final class DeltaScan implements SourceScan<AddFile> {
                     "with spark.sql.caseSensitive, Spark may not find a column that Tidemark finds in a file");
         }
         reading.requireKnownSettings();
-        return Source.delta(index().metadata().id(), index().path().toString());
+        return searchedTable().orElseThrow();
+    }
+
+    @Override
+    public Optional<Source> searchedTable() {
+        return !leaf.isStreaming() && (relation.location() instanceof PreparedDeltaFileIndex || isOfTransaction())
+                ? Optional.of(
+                        Source.delta(index().metadata().id(), index().path().toString()))
+                : Optional.empty();
     }
 
     /** Subclasses, and lists outside a transaction, may have files of other versions. */
@@ -130,8 +138,9 @@ final class DeltaScan implements SourceScan<AddFile> {
     }
 
     @Override
-    public boolean inTransaction() {
-        return OptimisticTransaction.getActive().isDefined();
+    public Optional<Object> change() {
+        Option<OptimisticTransaction> active = OptimisticTransaction.getActive();
+        return active.isDefined() ? Optional.of(active.get()) : Optional.empty();
     }
 
     @Override

@@ -84,14 +84,17 @@ final class IcebergScan implements SourceScan<FileScanTask> {
 
     @Override
     public Source source() {
-        String kind = leaf.scan().getClass().getSimpleName();
-        if (kind.equals("SparkCopyOnWriteScan")) {
+        if (leaf.scan().getClass().getSimpleName().equals("SparkCopyOnWriteScan")) {
             throw new NoIndex("this scan copies the files that have matches");
         }
-        if (!kind.equals(QUERY_SCAN) || !(table() instanceof BaseTable)) {
-            throw new NoIndex("this scan does not read the rows of one snapshot");
-        }
-        return Source.iceberg(table().uuid().toString(), table().location());
+        return searchedTable().orElseThrow(() -> new NoIndex("this scan does not read the rows of one snapshot"));
+    }
+
+    @Override
+    public Optional<Source> searchedTable() {
+        return leaf.scan().getClass().getSimpleName().equals(QUERY_SCAN) && table() instanceof BaseTable
+                ? Optional.of(Source.iceberg(table().uuid().toString(), table().location()))
+                : Optional.empty();
     }
 
     @Override

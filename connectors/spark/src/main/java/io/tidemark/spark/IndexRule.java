@@ -30,6 +30,7 @@ final class IndexRule extends Rule<LogicalPlan> {
         } catch (RuntimeException | LinkageError e) {
             LOG.warn("Cannot use indexes for this query", e);
         }
+        Requirement.check(narrowed);
         narrowed.setTagValue(DONE, true);
         return narrowed;
     }

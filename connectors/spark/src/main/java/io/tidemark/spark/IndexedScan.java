@@ -74,7 +74,8 @@ final class IndexedScan<F> {
 
     private LogicalPlan narrow(List<Demand> demands) {
         PlanClient client = Settings.of(scan.leaf().conf()).client();
-        Indexes indexes = client.indexes(scan.source());
+        boolean required = Settings.requiresIndex(scan.leaf().conf());
+        Indexes indexes = required ? client.currentIndexes(scan.source()) : client.indexes(scan.source());
         if (indexes.list().isEmpty()) {
             throw new NoIndex(String.valueOf(indexes.reason()));
         }
@@ -88,7 +89,8 @@ final class IndexedScan<F> {
                     ? unchanged("no condition or join fits an index")
                     : scan.leaf();
         }
-        PlanRequest request = scan.request(filter.get().filter());
+        PlanRequest usual = scan.request(filter.get().filter());
+        PlanRequest request = required ? usual.withAnyRows() : usual;
         List<Attribute> stored = output.stream()
                 .filter(attribute -> scan.derived(attribute).isEmpty())
                 .toList();
@@ -187,6 +189,7 @@ final class IndexedScan<F> {
     private LogicalPlan noted(LogicalPlan replacement, List<String> indexes, String gain) {
         String line = scan.name() + ": index " + String.join(", ", indexes) + ": " + gain;
         LOG.info("{}", line);
+        Requirement.met(scan, replacement);
         return Explanation.note(replacement, List.of(line));
     }
 }

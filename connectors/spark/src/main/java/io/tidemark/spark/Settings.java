@@ -17,6 +17,20 @@ record Settings(String uri, @Nullable String token, Duration timeout) {
                 conf.getConfString("spark.tidemark.enabled", "true").strip())) {
             throw new NoIndex("spark.tidemark.enabled is not true");
         }
+        return ofStatements(conf);
+    }
+
+    static boolean requiresIndex(SQLConf conf) {
+        String value = conf.getConfString(Requirement.SETTING, "false").strip();
+        if (!value.equalsIgnoreCase("true") && !value.equalsIgnoreCase("false")) {
+            throw new IllegalArgumentException(
+                    "Invalid " + Requirement.SETTING + " '" + value + "': use true or false");
+        }
+        return Boolean.parseBoolean(value);
+    }
+
+    /** Also while queries use no index. */
+    static Settings ofStatements(SQLConf conf) {
         String uri = conf.getConfString("spark.tidemark.uri", "");
         if (uri.isBlank()) {
             throw new NoIndex("spark.tidemark.uri is not set");

@@ -60,6 +60,9 @@ interface SourceScan<F> {
     /** @throws NoIndex if this is not a plain read of one snapshot */
     Source source();
 
+    /** The table in which it looks for rows, whether or not an index could help. Empty for a stream, metadata, or a copy of chosen files. */
+    Optional<Source> searchedTable();
+
     PlanRequest request(Filter filter);
 
     /** Empty if Tidemark does not know the column, or might have other values for it. */
@@ -83,9 +86,9 @@ interface SourceScan<F> {
         return Optional.empty();
     }
 
-    /** Whether the source is making a change in this thread. */
-    default boolean inTransaction() {
-        return false;
+    /** The source's transaction, if it is making a change in this thread. */
+    default Optional<Object> change() {
+        return Optional.empty();
     }
 
     /** Whether the scan passes over a file that it cannot read. */

@@ -32,7 +32,7 @@ final class Statement {
                 || runsWithinCommand()
                 || Scala.nodes(plan)
                         .flatMap(node -> SourceScan.of(node).stream())
-                        .anyMatch(SourceScan::inTransaction);
+                        .anyMatch(scan -> scan.change().isPresent());
     }
 
     /** @param whole whether the node's parent may take its columns without naming them */

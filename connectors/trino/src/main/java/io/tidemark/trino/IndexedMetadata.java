@@ -3,6 +3,7 @@ package io.tidemark.trino;
 import io.tidemark.connector.Indexes;
 import io.tidemark.connector.PlanClient;
 import io.tidemark.connector.Source;
+import io.tidemark.connector.SqlIndexes;
 import io.trino.plugin.base.classloader.ClassLoaderSafeConnectorMetadata;
 import io.trino.plugin.iceberg.IcebergColumnHandle;
 import io.trino.plugin.iceberg.IcebergMetadata;
@@ -11,16 +12,21 @@ import io.trino.plugin.iceberg.IcebergTableName;
 import io.trino.plugin.iceberg.LoadedTables;
 import io.trino.spi.classloader.ThreadContextClassLoader;
 import io.trino.spi.connector.ColumnHandle;
+import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorAnalyzeMetadata;
 import io.trino.spi.connector.ConnectorMetadata;
 import io.trino.spi.connector.ConnectorPartitioningHandle;
 import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorTableExecuteHandle;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.ConnectorTableMetadata;
 import io.trino.spi.connector.Constraint;
 import io.trino.spi.connector.ConstraintApplicationResult;
 import io.trino.spi.connector.LimitApplicationResult;
 import io.trino.spi.connector.ProjectionApplicationResult;
+import io.trino.spi.connector.RetryMode;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.connector.SystemTable;
 import io.trino.spi.expression.ConnectorExpression;
 import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.session.PropertyMetadata;
@@ -36,7 +42,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.types.Types;
 
-/** Notes a table's indexes in each handle that the optimizer derives. Iceberg's answers are otherwise unchanged. */
+/** Notes a table's indexes in each handle that the optimizer derives, and adds the statements on them. Iceberg's answers are otherwise unchanged. */
 final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
     static final PropertyMetadata<Boolean> USE_INDEXES = PropertyMetadata.booleanProperty(
             "use_indexes", "Ask Tidemark for the rows of selective scans", true, false);
@@ -114,6 +120,48 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
                 stock.getTableHandle(), DistinctValuesSketch.usedIn(stock.getStatisticsMetadata()));
     }
 
+    @Override
+    public Optional<ConnectorTableExecuteHandle> getTableHandleForExecute(
+            ConnectorSession session,
+            ConnectorAccessControl access,
+            ConnectorTableHandle table,
+            String procedure,
+            Map<String, Object> arguments,
+            RetryMode retries) {
+        if (!IndexProcedure.isNamed(procedure)) {
+            return super.getTableHandleForExecute(session, access, table, procedure, arguments, retries);
+        }
+        IcebergTableHandle handle = (IcebergTableHandle) table;
+        // Some of Trino's access controls let everybody execute a table's procedures.
+        access.checkCanSetTableProperties(null, handle.getSchemaTableName(), Map.of());
+        return Optional.of(IndexProcedure.of(EngineTables.of(transaction, session, handle), procedure, arguments));
+    }
+
+    @Override
+    public Map<String, Long> executeTableExecute(ConnectorSession session, ConnectorTableExecuteHandle handle) {
+        if (!(handle instanceof IndexProcedure procedure)) {
+            return super.executeTableExecute(session, handle);
+        }
+        return EngineTables.withIndexes(client, procedure.table(), indexes -> {
+            procedure.run(indexes);
+            return Map.of();
+        });
+    }
+
+    @Override
+    public Optional<SystemTable> getSystemTable(ConnectorSession session, SchemaTableName name) {
+        if (!name.getTableName().endsWith(IndexesTable.SUFFIX)) {
+            return super.getSystemTable(session, name);
+        }
+        String own = name.getTableName();
+        SchemaTableName base = new SchemaTableName(
+                name.getSchemaName(), own.substring(0, own.length() - IndexesTable.SUFFIX.length()));
+        return Optional.ofNullable(getTableHandle(session, base, Optional.empty(), Optional.empty()))
+                .filter(IcebergTableHandle.class::isInstance)
+                .map(handle -> EngineTables.of(transaction, session, (IcebergTableHandle) handle))
+                .map(table -> new IndexesTable(name, () -> EngineTables.withIndexes(client, table, SqlIndexes::list)));
+    }
+
     private ConnectorTableHandle indexed(
             ConnectorSession session, ConnectorTableHandle derived, TupleDomain<IcebergColumnHandle> uuids) {
         IcebergTableHandle handle = (IcebergTableHandle) derived;
@@ -158,7 +206,8 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
                 return new Prospect.None("The table's metadata lacks its UUID or the snapshot");
             }
             Source source = Source.iceberg(uuid, table.location());
-            Indexes indexes = withoutDefaults(client.indexes(source), handle);
+            Indexes indexes = withoutDefaults(
+                    Requirement.holdsIn(session) ? client.currentIndexes(source) : client.indexes(source), handle);
             return indexes.list().isEmpty()
                     ? new Prospect.None(indexes.reason())
                     : new Prospect.Indexed(

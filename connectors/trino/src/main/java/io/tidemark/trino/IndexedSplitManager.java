@@ -1,6 +1,9 @@
 package io.tidemark.trino;
 
+import io.tidemark.connector.Source;
 import io.trino.plugin.iceberg.IcebergColumnHandle;
+import io.trino.plugin.iceberg.IcebergTableHandle;
+import io.trino.plugin.iceberg.IcebergTableName;
 import io.trino.plugin.iceberg.IcebergTransactionManager;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorSession;
@@ -31,6 +34,9 @@ record IndexedSplitManager(ConnectorSplitManager iceberg, IcebergTransactionMana
                 .get(transaction, session.getIdentity())
                 .getIncrementalRefreshFromSnapshot()
                 .isPresent();
+        if (!incremental && Requirement.holdsIn(session)) {
+            requireProspect(transaction, session, (IcebergTableHandle) table);
+        }
         ConnectorSplitSource scan = iceberg.getSplits(transaction, session, table, dynamicColumns, constraint);
         if (incremental
                 || !(table instanceof IndexedHandle handle && handle.prospect() instanceof Prospect.Indexed known)) {
@@ -45,6 +51,22 @@ record IndexedSplitManager(ConnectorSplitManager iceberg, IcebergTransactionMana
                 splits,
                 joinsOnIndex && stockWait > 0 ? Math.max(stockWait, JOIN_WAIT_MILLIS) : stockWait,
                 dynamic -> planner.plan(session, handle, known, dynamic, splits));
+    }
+
+    /** {@code OPTIMIZE} and {@code ANALYZE} are no queries, and an empty table has nothing to scan. */
+    private void requireProspect(
+            ConnectorTransactionHandle transaction, ConnectorSession session, IcebergTableHandle table) {
+        Prospect prospect =
+                table instanceof IndexedHandle handle ? handle.prospect() : new Prospect.None(ScanFilter.UNSERVED);
+        if (prospect instanceof Prospect.None none
+                && table.getSnapshotId().isPresent()
+                && !table.isRecordScannedFiles()
+                && !table.getForAnalyze().orElse(false)
+                && !IcebergTableName.isMaterializedViewStorage(table.getTableName())) {
+            Source source = EngineTables.of(transactions.get(transaction, session.getIdentity()), session, table)
+                    .source();
+            Requirement.refuseScan(planner.client(), source, table, IndexedHandle.noIndex(none.reason()));
+        }
     }
 
     @Override

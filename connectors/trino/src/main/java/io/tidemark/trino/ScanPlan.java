@@ -15,7 +15,13 @@ sealed interface ScanPlan {
     /** Iceberg reads those of its splits that pass, and applies their deletes. */
     record Scan(String text, Predicate<IcebergSplit> wanted) implements ScanPlan {}
 
+    Predicate<IcebergSplit> EVERY_SPLIT = _ -> true;
+
     static ScanPlan ordinary(String reason) {
-        return new Scan(IndexedHandle.noIndex(reason), _ -> true);
+        return new Scan(IndexedHandle.noIndex(reason), EVERY_SPLIT);
+    }
+
+    default boolean isOrdinary() {
+        return this instanceof Scan scan && scan.wanted().equals(EVERY_SPLIT);
     }
 }

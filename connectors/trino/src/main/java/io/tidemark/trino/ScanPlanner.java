@@ -26,8 +26,28 @@ import java.util.stream.Collectors;
 record ScanPlanner(PlanClient client, RowsDecoder decoder, ExecutorService threads) {
     private static final Logger LOG = Logger.get(ScanPlanner.class);
 
-    /** Never fails, since the ordinary scan is always right. */
+    /** Fails only if an index is required, since the ordinary scan is always right. */
     ListenableFuture<ScanPlan> plan(
+            ConnectorSession session,
+            IndexedHandle table,
+            Prospect.Indexed known,
+            DynamicFilterSnapshot dynamic,
+            StockSplits scan) {
+        ListenableFuture<ScanPlan> best = best(session, table, known, dynamic, scan);
+        return !Requirement.holdsIn(session) || table.getForAnalyze().orElse(false)
+                ? best
+                : Futures.transform(
+                        best,
+                        plan -> {
+                            if (plan.isOrdinary()) {
+                                Requirement.refuseScan(client, known.source(), table, plan.text());
+                            }
+                            return plan;
+                        },
+                        threads);
+    }
+
+    private ListenableFuture<ScanPlan> best(
             ConnectorSession session,
             IndexedHandle table,
             Prospect.Indexed known,
@@ -41,7 +61,9 @@ record ScanPlanner(PlanClient client, RowsDecoder decoder, ExecutorService threa
                 () -> {
                     try (var _ = new ThreadContextClassLoader(TidemarkConnector.LOADER)) {
                         PlanRequest request = known.request(filter.on(known.indexes()));
-                        if (!filter.onlyListsKeysOf(known.indexes())) {
+                        if (Requirement.holdsIn(session)) {
+                            request = request.withAnyRows();
+                        } else if (!filter.onlyListsKeysOf(known.indexes())) {
                             long fetches = scan.costInFetches(dynamic);
                             if (fetches == 0) {
                                 return table.noting(ScanPlan.ordinary("The manifests rule out every file"));

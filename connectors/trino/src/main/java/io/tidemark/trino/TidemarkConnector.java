@@ -1,6 +1,7 @@
 package io.tidemark.trino;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Sets;
 import io.airlift.concurrent.Threads;
 import io.tidemark.connector.PlanClient;
 import io.trino.plugin.base.classloader.ClassLoaderSafeConnectorSplitManager;
@@ -79,7 +80,7 @@ final class TidemarkConnector implements Connector {
     public List<PropertyMetadata<?>> getSessionProperties() {
         return ImmutableList.<PropertyMetadata<?>>builder()
                 .addAll(iceberg.getSessionProperties())
-                .add(IndexedMetadata.USE_INDEXES)
+                .add(IndexedMetadata.USE_INDEXES, Requirement.PROPERTY)
                 .build();
     }
 
@@ -132,7 +133,7 @@ final class TidemarkConnector implements Connector {
 
     @Override
     public Set<TableProcedureMetadata> getTableProcedures() {
-        return iceberg.getTableProcedures();
+        return Sets.union(iceberg.getTableProcedures(), IndexProcedure.ALL);
     }
 
     @Override

@@ -71,6 +71,11 @@ public interface Sources {
         return false;
     }
 
+    /** Of the catalogs, in order. */
+    default List<String> names() {
+        return List.of();
+    }
+
     /** The part of these that reads Iceberg's catalogs. */
     default Sources catalogs() {
         return this;

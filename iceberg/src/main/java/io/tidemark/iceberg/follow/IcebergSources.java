@@ -99,6 +99,11 @@ public final class IcebergSources implements Sources, AutoCloseable {
         return headOf(name, metadata(name));
     }
 
+    @Override
+    public List<String> names() {
+        return List.copyOf(catalogs.keySet());
+    }
+
     public SourceHead headOf(SourceName name, TableMetadata metadata) {
         return Json.read(
                 "metadata of " + name, () -> new IcebergHead(name.catalog(), metadata, placeOf(name, metadata)));

@@ -8,11 +8,13 @@ import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.NewFollowers;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.format.schema.Values;
+import io.tidemark.node.access.Access;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
+import io.tidemark.node.plan.EngineTables;
 import io.tidemark.node.plan.SourceDirectory;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Following;
@@ -36,7 +38,12 @@ record FollowRoutes(NodeContext context, Server server, SourceDirectory sources)
     private static final Logger LOG = LoggerFactory.getLogger(FollowRoutes.class);
 
     List<Route> routes() {
+        EngineTables engines = new EngineTables(context.sources(), sources);
         return List.of(
+                Route.json("POST", "/v1/plans/tables", Lane.LOOKUP, engines::tables)
+                        .hidingOtherTables()
+                        .needing(Access.READ),
+                Route.json("POST", "/v1/plans/catalog", Lane.UPKEEP, engines::catalog),
                 Route.json("POST", "/v1/follows", Lane.UPKEEP, this::follow),
                 Route.json("GET", "/v1/follows/{table}", Lane.LOOKUP, this::progress));
     }

@@ -31,7 +31,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** Answers the connectors. A table that cannot help is no error, since the engine then simply scans. */
 public record EnginePlans(
@@ -40,11 +39,7 @@ public record EnginePlans(
 
     public Object indexes(Exchange exchange) {
         SourceId source = SourceId.in(exchange.fields("source"));
-        List<TableState> tables = Stream.concat(directory.open(source).stream(), directory.stored(source).stream())
-                .distinct()
-                .filter(exchange.visit().caller()::sees)
-                .flatMap(name -> directory.table(name, source).stream())
-                .toList();
+        List<TableState> tables = directory.tablesOf(source, exchange.visit().caller()::sees);
         List<ObjectNode> indexes = tables.stream()
                 .flatMap(table ->
                         table.indexes().values().stream().filter(Index::ready).map(index -> view(table, index)))

@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +54,19 @@ public final class SourceDirectory {
         } catch (TidemarkException e) {
             LOG.warn("Engines may not find table {} for some minutes: {}", table.name(), e.getMessage());
         }
+    }
+
+    ImportPolicy allowed() {
+        return allowed;
+    }
+
+    /** Those that follow the source or a copy of it, and are seen. */
+    List<TableState> tablesOf(SourceId source, Predicate<String> seen) {
+        return Stream.concat(open(source).stream(), stored(source).stream())
+                .distinct()
+                .filter(seen)
+                .flatMap(name -> table(name, source).stream())
+                .toList();
     }
 
     /** The names of those that this server has open, with no request. */

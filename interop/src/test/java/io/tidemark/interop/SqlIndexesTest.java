@@ -1,0 +1,272 @@
+package io.tidemark.interop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.interop.source.RestCatalogServer;
+import io.tidemark.node.Node;
+import io.tidemark.node.NodeOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Spark and Trino manage the indexes of tables in one catalog, which all three call by other names. */
+@Tag("slow")
+class SqlIndexesTest {
+    private static final Path TRINO = Path.of("trino/run");
+    private static final String NOWHERE = "http://127.0.0.1:1";
+    private static final String ROWS = " AS SELECT id, concat('c', id) Code, named_struct('Town', concat('T', id)) who,"
+            + " array(concat('t', id)) tags FROM range(0, 100, 1, 2)";
+
+    @TempDir
+    static Path folder;
+
+    private static RestCatalogServer catalog;
+    private static Node node;
+    private static TidemarkClient client;
+    private static Spark spark;
+    private static Trino trino;
+
+    @BeforeAll
+    static void start() throws Exception {
+        Launchers.assumeInstalled(Path.of("spark/extension"));
+        Launchers.assumeInstalled(TRINO, "--install");
+        Path lake = Files.createDirectories(folder.resolve("lake"));
+        catalog = new RestCatalogServer(folder.resolve("catalog"), "file://" + lake);
+        node = Node.start(NodeOptions.parse(List.of(
+                "--store=" + folder.resolve("store"),
+                "--listen=127.0.0.1:0",
+                "--allow=" + lake,
+                "--catalog=empty="
+                        + Files.writeString(folder.resolve("empty"), "type=hadoop\nwarehouse=" + lake + "/none"),
+                "--catalog=ours=" + catalog.restProperties(folder.resolve("lake.properties")),
+                "--token-file=" + Files.writeString(folder.resolve("token"), "root"),
+                "--access-file=" + Files.writeString(folder.resolve("users"), "ana read ana"))));
+        client = TidemarkClient.builder(List.of(URI.create(node.url())))
+                .token("root")
+                .build();
+        CompletableFuture<Void> sparkStarted = CompletableFuture.runAsync(SqlIndexesTest::startSpark);
+        trino = new Trino(
+                TRINO,
+                folder.resolve("trino"),
+                0,
+                Map.of(
+                        "admin", trinoCatalog(node.url(), "tidemark.token=root"),
+                        "reader", trinoCatalog(node.url(), "tidemark.token=ana"),
+                        "locked", trinoCatalog(node.url(), "tidemark.token=root", "iceberg.security=read_only"),
+                        "away", trinoCatalog(NOWHERE)));
+        sparkStarted.join();
+    }
+
+    private static void startSpark() {
+        try {
+            spark = new Spark(
+                    Launchers.SPARK,
+                    node.url(),
+                    2,
+                    Files.createDirectories(folder.resolve("spark")),
+                    Map.of(
+                            "LAKE",
+                            folder.resolve("lake").toString(),
+                            "ENGINE_CLASSPATH",
+                            Spark.jarsWithExtension(Path.of(".."), _ -> true),
+                            "JDK_JAVA_OPTIONS",
+                            "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:+UseSerialGC"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        Stream.of(
+                        "sql.defaultCatalog=spark_catalog",
+                        "sql.catalog.prod=org.apache.iceberg.spark.SparkCatalog",
+                        "sql.catalog.prod.type=rest",
+                        "sql.catalog.prod.uri=" + catalog.uri(),
+                        "tidemark.token=root")
+                .forEach(setting -> spark.sql("SET spark." + setting));
+    }
+
+    private static List<String> trinoCatalog(String server, String... more) {
+        return Stream.concat(
+                        Trino.indexed(
+                                Trino.restCatalog(catalog.uri(), "iceberg.rest-catalog.view-endpoints-enabled=false"),
+                                List.of(server))
+                                .stream(),
+                        Stream.of(more))
+                .toList();
+    }
+
+    @AfterAll
+    static void stop() throws Exception {
+        try (var _ = catalog;
+                var _ = node;
+                var _ = client;
+                var _ = spark;
+                var _ = trino) {
+            // Closes those that have started.
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"prod.db.made, db.made, iceberg", "default.made, default.made, delta"})
+    void sparkFollowsATableByItsFirstIndex(String table, String followedAs, String format) {
+        create(table, format);
+        assertThat(spark.sql("SHOW INDEXES ON " + table).rows()).isEmpty();
+        assertThatThrownBy(() -> spark.sql("CREATE INDEX bad ON " + table + " (nothing)"))
+                .hasMessageContaining("nothing");
+        assertThat(client.tableNames()).doesNotContain(followedAs);
+
+        spark.sql("create index code on " + table + " (code) OPTIONS (include = 'WHO.town, id')");
+        spark.sql("/* (a) */ CREATE INDEX terms ON TABLE " + table + " USING hash (LOWER( `who`.town ), tags[]);");
+        spark.sql("ALTER TABLE " + table + " ADD COLUMN `a b` int");
+        spark.sql("CREATE INDEX IF NOT EXISTS added ON " + table + " (`a b`)");
+        spark.sql("CREATE INDEX IF NOT EXISTS added ON " + table + " (id)");
+
+        assertThat(spark.sql("SHOW INDEXES ON " + table + ";").rows())
+                .map(row -> String.join("|", row.subList(0, 4)) + "|" + row.getLast())
+                .containsExactlyInAnyOrder(
+                        "code|Code|who.Town, id|sorted|" + followedAs,
+                        "terms|lower(who.Town), tags[]||hash|" + followedAs,
+                        "added|a b||sorted|" + followedAs);
+        assertThatThrownBy(() -> spark.sql("CREATE INDEX code ON " + table + " (id)"))
+                .hasMessageContaining("already");
+        assertThatThrownBy(() -> spark.sql("CREATE INDEX other ON " + table + " (id) OPTIONS (colour = 'red')"))
+                .hasMessageContaining("include and max_rows_per_second");
+
+        spark.sql("EXPLAIN DROP INDEX code ON " + table);
+        spark.sql("DROP INDEX terms ON " + table);
+        spark.sql("DROP INDEX IF EXISTS terms ON " + table);
+        assertThatThrownBy(() -> spark.sql("DROP INDEX terms ON " + table)).hasMessageContaining("no index 'terms'");
+        assertThat(client.table(followedAs).indexes())
+                .map(index -> index.name())
+                .containsExactlyInAnyOrder("code", "added");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"prod.db.needed, db.needed, iceberg", "default.needed, default.needed, delta"})
+    void sparkFailsAQueryThatWouldScan(String table, String followedAs, String format) {
+        create(table, format);
+        spark.sql("SET spark.tidemark.require-index=true");
+        try {
+            assertThat(spark.sql("SELECT max(code) FROM " + table + " WHERE id % 2 = 0")
+                            .rows())
+                    .containsExactly(List.of("c98"));
+            spark.sql("CREATE INDEX code ON " + table + " (code)");
+            client.table(followedAs).index("code").awaitReady();
+
+            spark.sql("UPDATE " + table + " SET id = -7 WHERE code = 'c7'");
+            assertThat(spark.sql("SELECT id FROM " + table + " JOIN VALUES ('c7') s(k) ON code = k")
+                            .rows())
+                    .containsExactly(List.of("-7"));
+            for (String scan : List.of(
+                    "SELECT * FROM $t WHERE id % 2 = 0",
+                    "SELECT id FROM $t WHERE code = 'c7' UNION ALL SELECT id FROM $t",
+                    "SELECT (SELECT sum(id) FROM $t)",
+                    "UPDATE $t SET id = 0 WHERE id % 2 = 0")) {
+                assertThatThrownBy(() -> spark.sql(scan.replace("$t", table)), scan)
+                        .hasMessageContaining("spark.tidemark.require-index is on. It has no index");
+            }
+            spark.sql("SET spark.tidemark.uri=" + NOWHERE);
+            assertThatThrownBy(() -> spark.sql("SELECT id FROM " + table + " WHERE code = 'c7'"))
+                    .hasMessageContaining("cannot say whether it follows");
+        } finally {
+            spark.sql("SET spark.tidemark.uri=" + node.url());
+            spark.sql("SET spark.tidemark.require-index=false");
+        }
+    }
+
+    @Test
+    void sparkLeavesOtherTablesAloneAndNeedsAnAdministratorsToken() {
+        spark.sql("CREATE TABLE default.plain USING parquet LOCATION '${env:LAKE}/plain'" + ROWS);
+        assertThatThrownBy(() -> spark.sql("CREATE INDEX id ON default.plain (id)"))
+                .hasMessageContaining("CreateIndex is not supported");
+        assertThatThrownBy(() -> spark.sql("SHOW INDEXES ON default.plain"))
+                .hasMessageContaining("no Iceberg or Delta");
+        create("lake.db.unknown", "iceberg");
+        assertThatThrownBy(() -> spark.sql("CREATE INDEX id ON lake.db.unknown (id)"))
+                .hasMessageContaining("--catalog");
+
+        create("prod.db.guarded", "iceberg");
+        spark.sql("CREATE INDEX id ON prod.db.guarded (id)");
+        spark.sql("SET spark.tidemark.token=ana");
+        try {
+            assertThat(spark.sql("SHOW INDEXES ON prod.db.guarded").rows()).hasSize(1);
+            assertThatThrownBy(() -> spark.sql("DROP INDEX id ON prod.db.guarded"))
+                    .hasMessageContaining("admin");
+        } finally {
+            spark.sql("SET spark.tidemark.token=root");
+        }
+    }
+
+    @Test
+    void aStatementNeverGuessesWhichOfTidemarksTablesItMeans() {
+        create("prod.db.twice", "iceberg");
+        create("prod.db.taken", "iceberg");
+        client.follow("db.taken", "ours", "db.twice", null);
+        assertThatThrownBy(() -> spark.sql("CREATE INDEX id ON prod.db.taken (id)"))
+                .hasMessageContaining("tidemark follow");
+
+        spark.sql("CREATE INDEX id ON prod.db.twice (id)");
+        client.follow("second", "ours", "db.twice", null);
+        assertThatThrownBy(() -> spark.sql("CREATE INDEX code ON prod.db.twice (code)"))
+                .hasMessageContaining("db.taken, second");
+        spark.sql("DROP INDEX id ON prod.db.twice");
+        assertThat(client.table("db.taken").indexes()).isEmpty();
+    }
+
+    @Test
+    void trinoDoesTheSame() {
+        create("prod.db.altered", "iceberg");
+        String list = "SELECT name, columns, include, layout, tidemark_table FROM reader.db.\"altered$indexes\"";
+        assertThat(trino.sql(list).rows()).isEmpty();
+        trino.sql("SET SESSION reader.require_index = true");
+        trino.sql("SET SESSION away.require_index = true");
+        assertThat(trino.sql("SELECT sum(id) FROM reader.db.altered").rows()).containsExactly(List.of("4950"));
+
+        String create = ".db.altered EXECUTE create_index(name => 'code', columns => ARRAY['code']";
+        assertThatThrownBy(() -> trino.sql("ALTER TABLE reader" + create + ")")).hasMessageContaining("admin");
+        assertThatThrownBy(() -> trino.sql("ALTER TABLE locked" + create + ")")).hasMessageContaining("Access Denied");
+        assertThatThrownBy(() -> trino.sql("ALTER TABLE admin.db.altered EXECUTE create_index(name => 'code')"))
+                .hasMessageContaining("needs name and columns");
+        trino.sql("EXPLAIN ALTER TABLE admin" + create + ")");
+        assertThat(client.tableNames()).doesNotContain("db.altered");
+        trino.sql("ALTER TABLE admin" + create + ", include => ARRAY['who.town'], max_rows_per_second => 1000000)");
+        trino.sql("ALTER TABLE admin" + create + ", if_not_exists => true)");
+        client.table("db.altered").index("code").awaitReady();
+
+        assertThat(trino.sql(list).rows()).containsExactly(List.of("code", "Code", "who.Town", "sorted", "db.altered"));
+        assertThat(trino.sql("SELECT id FROM reader.db.altered WHERE code = 'c7'")
+                        .rows())
+                .containsExactly(List.of("7"));
+        for (String scan : List.of("", " WHERE id % 2 = 0", " WHERE id = 7", " LIMIT 1")) {
+            assertThatThrownBy(() -> trino.sql("SELECT * FROM reader.db.altered" + scan), scan)
+                    .hasMessageContaining("require_index is on. It has no index");
+        }
+        assertThatThrownBy(() -> trino.sql("SELECT id FROM away.db.altered WHERE code = 'c7'"))
+                .hasMessageContaining("cannot say whether it follows");
+        trino.sql("ALTER TABLE admin.db.altered EXECUTE optimize");
+
+        trino.sql("ALTER TABLE admin.db.altered EXECUTE drop_index(name => 'code')");
+        trino.sql("ALTER TABLE admin.db.altered EXECUTE drop_index(name => 'code', if_exists => true)");
+        assertThat(spark.sql("SHOW INDEXES ON prod.db.altered").rows()).isEmpty();
+        assertThatThrownBy(() -> trino.sql("SELECT * FROM reader.db.\"nothing$indexes\""))
+                .hasMessageContaining("does not exist");
+    }
+
+    private static void create(String table, String format) {
+        String delta = " LOCATION '${env:LAKE}/the " + table + "' TBLPROPERTIES ('delta.columnMapping.mode' = 'name')";
+        spark.sql("CREATE TABLE " + table + " USING " + format + (format.equals("delta") ? delta : "") + ROWS);
+    }
+}
