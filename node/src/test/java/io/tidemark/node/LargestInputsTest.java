@@ -119,6 +119,8 @@ class LargestInputsTest {
             POST /v1/imports {'table': 'NEW', 'source': [«'LAKE#',»'LAKE']}
             POST /v1/imports {'table': 'NEW', 'source': 'LAKE', 'indexes': [«{'name':'i#','columns':['a']},»{}]}
             POST /v1/plans {'source': {'format':'delta','id':'a','location':'LAKE'}, 'snapshot_id': 1, 'filter': {'field':1,'type':'long','in':[«#,»0]}}
+            POST /v1/plans/tables {'source': {'format':'delta','id':'a','location':'LAKE«a/»'}}
+            POST /v1/plans/catalog {'source': {'format':'iceberg','id':'a','location':'LAKE'}, 'name': '«a.»a'}
             POST /v1/plans/indexes {'source': {'format':'delta','id':'a','location':'LAKE«a/»'}}
             POST /v1/backups {'uri': 'LAKE«a/»'}
             POST /internal/v1/call

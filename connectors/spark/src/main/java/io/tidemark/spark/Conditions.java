@@ -17,6 +17,7 @@ import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.ArrayContains;
 import org.apache.spark.sql.catalyst.expressions.ArrayExists;
 import org.apache.spark.sql.catalyst.expressions.ArraysOverlap;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.BinaryComparison;
 import org.apache.spark.sql.catalyst.expressions.EqualNullSafe;
 import org.apache.spark.sql.catalyst.expressions.EqualTo;
@@ -129,8 +130,16 @@ final class Conditions {
     }
 
     private Optional<Subject> subject(Expression expression) {
-        return Subject.of(expression, scan::column)
+        return Subject.of(expression, this::column)
                 .filter(subject -> indexes.list().stream().anyMatch(index -> has(index, subject)));
+    }
+
+    /** A condition has the column's name as the query wrote it, perhaps in another case. */
+    private Optional<Column> column(Attribute named) {
+        return Scala.list(scan.leaf().output()).stream()
+                .filter(own -> own.exprId().equals(named.exprId()))
+                .findFirst()
+                .flatMap(scan::column);
     }
 
     private Optional<Said> condition(Expression condition) {
