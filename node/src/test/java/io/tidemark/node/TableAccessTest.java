@@ -153,8 +153,10 @@ class TableAccessTest {
                         .get("reason")
                         .asText())
                 .isEqualTo("not_followed");
-        assertThat(root.post("/v1/plans/tables", "{" + source + "}").ok().get("tables")).hasSize(1);
-        assertThat(ana.post("/v1/plans/tables", "{" + source + "}").ok().get("tables")).isEmpty();
+        assertThat(root.post("/v1/plans/tables", "{" + source + "}").ok().get("tables"))
+                .hasSize(1);
+        assertThat(ana.post("/v1/plans/tables", "{" + source + "}").ok().get("tables"))
+                .isEmpty();
     }
 
     @Test
