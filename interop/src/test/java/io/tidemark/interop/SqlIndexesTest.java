@@ -2,7 +2,12 @@ package io.tidemark.interop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.awaitility.Awaitility.await;
 
+import io.tidemark.client.IndexDefinition;
+import io.tidemark.client.Read;
+import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.interop.source.RestCatalogServer;
 import io.tidemark.node.Node;
@@ -12,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Spark and Trino manage the indexes of tables in one catalog, which all three call by other names. */
+/** Spark and Trino manage and use the indexes of tables in one catalog, which all three call by other names. */
 @Tag("slow")
 class SqlIndexesTest {
     private static final Path TRINO = Path.of("trino/run");
@@ -68,6 +74,7 @@ class SqlIndexesTest {
                         "admin", trinoCatalog(node.url(), "tidemark.token=root"),
                         "reader", trinoCatalog(node.url(), "tidemark.token=ana"),
                         "locked", trinoCatalog(node.url(), "tidemark.token=root", "iceberg.security=read_only"),
+                        "stock", Trino.stock(Trino.restCatalog(catalog.uri())),
                         "away", trinoCatalog(NOWHERE)));
         sparkStarted.join();
     }
@@ -263,6 +270,70 @@ class SqlIndexesTest {
         assertThat(spark.sql("SHOW INDEXES ON prod.db.altered").rows()).isEmpty();
         assertThatThrownBy(() -> trino.sql("SELECT * FROM reader.db.\"nothing$indexes\""))
                 .hasMessageContaining("does not exist");
+    }
+
+    /** No index alone has few enough rows for the AND or the count, and both engines would rather scan. */
+    @Test
+    void bothEnginesAnswerEverydayQuestionsFromIndexes() {
+        spark.sql("""
+                CREATE TABLE prod.db.events USING iceberg PARTITIONED BY (day) TBLPROPERTIES ('write.delete.mode' = 'merge-on-read')
+                AS SELECT IF(id % 60000 = 5, NULL, id) id, int(id % 3) day,
+                int(id % 101) depot, concat('G', id % 103, ' ', id % 7) postcode, timestamp_seconds(id DIV 4) seen,
+                concat(CASE id % 3 WHEN 0 THEN 'İnci ' WHEN 1 THEN 'INCI ' ELSE 'Οδος ' END, id % 9001) name FROM range(0, 300000, 1, 1)""");
+        Table followed = client.follow(
+                "events",
+                "ours",
+                "db.events",
+                null,
+                Stream.of("id", "depot", "postcode", "seen", "lower(name)")
+                        .map(term -> IndexDefinition.of(term.replaceAll("\\W", ""), term))
+                        .toList());
+        followed.indexes().forEach(index -> followed.index(index.name()).awaitReady());
+        spark.sql("DELETE FROM prod.db.events WHERE id > 299990");
+        client.table("events").scan(Read.latest().limit(1)).close();
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> followed.indexes().stream().allMatch(index -> index.debtFiles() == 0));
+
+        assertSoftly(softly -> {
+            for (String query : List.of(
+                    "SELECT id, name FROM $t WHERE depot = 7 AND postcode LIKE 'G4 %' ORDER BY id",
+                    "SELECT id FROM $t WHERE id = 7 OR seen < TIMESTAMP '1970-01-01 00:00:01 UTC' OR id IS NULL ORDER BY id NULLS LAST",
+                    "SELECT id FROM $t WHERE lower(name) IN ('inci 77', 'οδος 78', 'οδοσ 79') ORDER BY id",
+                    "SELECT id FROM $t WHERE lower(name) LIKE 'inci 8888%' OR lower(name) LIKE 'inci 8999%' ORDER BY id",
+                    "SELECT count(*) FROM $t WHERE postcode LIKE 'G4 %'",
+                    "SELECT id, name FROM $t ORDER BY id DESC NULLS LAST LIMIT 10",
+                    "SELECT id AS k FROM $t ORDER BY k NULLS FIRST LIMIT 8",
+                    "SELECT id FROM $t ORDER BY seen DESC, name, id LIMIT 6")) {
+                softly.check(() ->
+                        assertThat(rowsReadForTheSameAnswer(query)).as(query).allMatch(rows -> rows < 4000));
+            }
+            for (String query : List.of(
+                    "SELECT id FROM $t WHERE day = 1 ORDER BY id DESC NULLS LAST LIMIT 10",
+                    "SELECT id FROM $t WHERE id % 1000 = 1 ORDER BY id DESC NULLS LAST LIMIT 10",
+                    "SELECT id FROM $t ORDER BY id DESC NULLS LAST OFFSET 20 LIMIT 10",
+                    "SELECT count(id) FROM (SELECT id FROM $t ORDER BY id NULLS LAST LIMIT 9000) s",
+                    "SELECT count(*) FROM $t WHERE id = 7 OR name LIKE '%nci 7'")) {
+                softly.check(() -> rowsReadForTheSameAnswer(query));
+            }
+        });
+    }
+
+    /** By Spark and by Trino, each of which must answer as it does with no index. */
+    private static List<Long> rowsReadForTheSameAnswer(String query) {
+        String inSpark = query.replace("$t", "prod.db.events").replace("OFFSET 20 LIMIT 10", "LIMIT 10 OFFSET 20");
+        spark.sql("SET spark.tidemark.enabled=false");
+        List<List<String>> scanned = spark.sql(inSpark).rows();
+        spark.sql("SET spark.tidemark.enabled=true");
+        long before = Long.parseLong(spark.sql("ROWS READ").rows().getFirst().getFirst());
+        assertThat(spark.sql(inSpark).rows()).as(inSpark).isNotEmpty().isEqualTo(scanned);
+        long bySpark = Long.parseLong(spark.sql("ROWS READ").rows().getFirst().getFirst()) - before;
+
+        List<List<String>> stock =
+                trino.sql(query.replace("$t", "stock.db.events")).rows();
+        assertThat(trino.sql(query.replace("$t", "admin.db.events")).rows())
+                .as(query)
+                .isEqualTo(stock);
+        return List.of(bySpark, trino.lastInput().rows());
     }
 
     private static void create(String table, String format) {

@@ -19,10 +19,23 @@ import java.util.Objects;
 public final class Filter {
     public static final Filter EVERY_ROW = and(List.of());
 
+    /** The field of a request that has it. */
+    final String place;
+
     final Map<String, Object> json;
 
     private Filter(Map<String, Object> json) {
+        this("filter", json);
+    }
+
+    private Filter(String place, Map<String, Object> json) {
+        this.place = place;
         this.json = json;
+    }
+
+    /** It cannot be part of another. */
+    public static Filter first(FirstRows rows) {
+        return new Filter("first", rows.json());
     }
 
     public static Filter and(List<Filter> terms) {

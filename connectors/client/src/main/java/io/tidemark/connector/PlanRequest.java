@@ -61,7 +61,7 @@ public record PlanRequest(
         json.put("manifest_list", manifestList);
         json.put("name_mapping", nameMapping);
         json.put("maps_loosely", mapsLoosely);
-        json.put("filter", filter.json);
+        json.put(filter.place, filter.json);
         json.put("max_rows", maxRows);
         json.put("wait_ms", catchUp.toMillis());
         return json;

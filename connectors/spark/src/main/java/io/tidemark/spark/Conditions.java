@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.And;
@@ -175,9 +176,22 @@ final class Conditions {
                     .map(subject -> new Said(Filter.isNull(subject.term()), List.of(subject)));
         }
         if (condition instanceof StartsWith starts) {
-            return bound(starts.left(), starts.right(), (term, value) -> Filter.prefix(term, (String) value));
+            return bound(
+                    starts.left(),
+                    starts.right(),
+                    Subject::keepsPrefixes,
+                    (term, value) -> Filter.prefix(term, (String) value));
         }
         return onList(condition);
+    }
+
+    /** Empty unless an index has that order, and the scan is of the whole table. */
+    Optional<Said> of(TopRows top) {
+        return subject(top.column())
+                .filter(unused -> scan.hasAllRows() && !scan.skipsBadFiles())
+                .flatMap(subject -> top.as(subject)
+                        .filter(first -> !first.servedBy(indexes).isEmpty())
+                        .map(first -> new Said(Filter.first(first), List.of(subject))));
     }
 
     private static Stream<Expression> alternatives(Expression condition) {
@@ -226,16 +240,18 @@ final class Conditions {
         return bound(
                 subject,
                 literal,
+                Subject::keepsOrder,
                 (term, value) ->
                         greater != flipped ? Filter.from(term, value, inclusive) : Filter.to(term, value, inclusive));
     }
 
-    private Optional<Said> bound(Expression expression, Expression limit, BiFunction<Term, Object, Filter> filter) {
+    private Optional<Said> bound(
+            Expression expression, Expression limit, Predicate<Subject> fits, BiFunction<Term, Object, Filter> filter) {
         if (!(limit instanceof Literal literal) || literal.value() == null || isZeroOrNaN(literal.value())) {
             return Optional.empty();
         }
         return subject(expression)
-                .filter(Subject::keepsOrder)
+                .filter(fits)
                 .flatMap(subject -> subject.valueOf(literal.value())
                         .map(value -> new Said(filter.apply(subject.term(), value), List.of(subject))));
     }

@@ -106,6 +106,12 @@ final class DeltaScan implements SourceScan<AddFile> {
     }
 
     @Override
+    public boolean hasAllRows() {
+        return index() instanceof PreparedDeltaFileIndex prepared
+                && prepared.preparedScan().allFilters().isEmpty();
+    }
+
+    @Override
     public PlanRequest request(Filter filter) {
         return PlanRequest.of(source(), index().version(), fingerprintOfCommit(), filter);
     }

@@ -98,6 +98,11 @@ final class IcebergScan implements SourceScan<FileScanTask> {
     }
 
     @Override
+    public boolean hasAllRows() {
+        return method(SCAN, "filters").<List<?>>invoke().isEmpty();
+    }
+
+    @Override
     public PlanRequest request(Filter filter) {
         Long snapshot = method(QUERY_SCAN, "snapshotId").invoke();
         if (snapshot == null) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.spark.SparkThrowable;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -41,7 +42,15 @@ final class IndexedScan<F> {
 
     static LogicalPlan of(LogicalPlan leaf, List<Demand> demands, Statement statement) {
         return SourceScan.of(leaf)
-                .map(scan -> new IndexedScan<>(scan, statement).narrowOrExplain(demands))
+                .map(scan -> new IndexedScan<>(scan, statement)
+                        .narrowOrExplain(demands, conditions -> conditions.of(demands)))
+                .orElse(leaf);
+    }
+
+    static LogicalPlan ofTop(LogicalPlan leaf, TopRows top, Statement statement) {
+        return SourceScan.of(leaf)
+                .map(scan ->
+                        new IndexedScan<>(scan, statement).narrowOrExplain(List.of(), conditions -> conditions.of(top)))
                 .orElse(leaf);
     }
 
@@ -49,9 +58,9 @@ final class IndexedScan<F> {
         SourceScan.of(node).ifPresent(scan -> unchanged(scan, reason));
     }
 
-    private LogicalPlan narrowOrExplain(List<Demand> demands) {
+    private LogicalPlan narrowOrExplain(List<Demand> demands, Function<Conditions, Optional<Conditions.Said>> saying) {
         try {
-            return narrow(demands);
+            return narrow(demands, saying);
         } catch (NoIndex e) {
             return unchanged(String.valueOf(e.getMessage()));
         } catch (Exception | LinkageError e) {
@@ -72,7 +81,7 @@ final class IndexedScan<F> {
         return Explanation.note(scan.leaf(), List.of(scan.name() + ": no index: " + reason));
     }
 
-    private LogicalPlan narrow(List<Demand> demands) {
+    private LogicalPlan narrow(List<Demand> demands, Function<Conditions, Optional<Conditions.Said>> saying) {
         PlanClient client = Settings.of(scan.leaf().conf()).client();
         boolean required = Settings.requiresIndex(scan.leaf().conf());
         Indexes indexes = required ? client.currentIndexes(scan.source()) : client.indexes(scan.source());
@@ -82,7 +91,7 @@ final class IndexedScan<F> {
         if (statement.needsPruning(scan.leaf())) {
             throw new NoIndex(RuntimeFilters.NEEDED);
         }
-        Optional<Conditions.Said> filter = new Conditions(scan, indexes).of(demands);
+        Optional<Conditions.Said> filter = saying.apply(new Conditions(scan, indexes));
         if (filter.isEmpty()) {
             // An earlier attempt's reason says more.
             return Explanation.linesOf(scan.leaf()).isEmpty()

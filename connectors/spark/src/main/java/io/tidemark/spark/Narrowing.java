@@ -25,6 +25,7 @@ import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
 import org.apache.spark.sql.catalyst.plans.logical.Filter;
 import org.apache.spark.sql.catalyst.plans.logical.Generate;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
+import org.apache.spark.sql.catalyst.plans.logical.LocalLimit;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.Sample;
@@ -58,6 +59,9 @@ final class Narrowing {
         }
         if (node instanceof Join join) {
             return byJoin(join);
+        }
+        if (node instanceof LocalLimit limit) {
+            return TopRows.narrow(limit, statement);
         }
         return node.children().isEmpty() ? IndexedScan.of(node, List.of(), statement) : node;
     }

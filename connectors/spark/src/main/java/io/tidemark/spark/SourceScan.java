@@ -63,6 +63,9 @@ interface SourceScan<F> {
     /** The table in which it looks for rows, whether or not an index could help. Empty for a stream, metadata, or a copy of chosen files. */
     Optional<Source> searchedTable();
 
+    /** False if the source has taken over a condition, which Spark then need not keep in the plan. */
+    boolean hasAllRows();
+
     PlanRequest request(Filter filter);
 
     /** Empty if Tidemark does not know the column, or might have other values for it. */

@@ -101,6 +101,11 @@ record Subject(Column column, List<String> functions, boolean element, boolean w
         return functions.isEmpty() && !element && !widened && !column.type().equals(Column.UUID);
     }
 
+    /** An index's functions replace one character at a time. */
+    boolean keepsPrefixes() {
+        return !element && column.type().equals("string");
+    }
+
     /** A missing element is null too, and has no entry. */
     boolean keepsNulls() {
         return !element && functions.isEmpty();

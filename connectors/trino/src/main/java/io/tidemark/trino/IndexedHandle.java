@@ -14,13 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Iceberg takes it for its own handle. What it adds stays on the coordinator, and {@code EXPLAIN} prints its text. */
 public final class IndexedHandle extends IcebergTableHandle {
-    /** Iceberg keeps no condition on a UUID. Trino still tests these itself. */
-    private final TupleDomain<IcebergColumnHandle> uuidFilter;
+    private final Wishes wishes;
 
     private final Prospect prospect;
     private volatile @Nullable String outcome;
 
-    IndexedHandle(IcebergTableHandle stock, TupleDomain<IcebergColumnHandle> uuidFilter, Prospect prospect) {
+    IndexedHandle(IcebergTableHandle stock, Wishes wishes, Prospect prospect) {
         super(
                 stock.getSchemaName(),
                 stock.getTableName(),
@@ -42,17 +41,17 @@ public final class IndexedHandle extends IcebergTableHandle {
                 stock.getMaxScannedFileSize(),
                 stock.getConstraintColumns(),
                 stock.getForAnalyze());
-        this.uuidFilter = uuidFilter;
+        this.wishes = wishes;
         this.prospect = prospect;
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public static IndexedHandle onWorker(IcebergTableHandle stock) {
-        return new IndexedHandle(stock, TupleDomain.all(), new Prospect.None("The coordinator plans"));
+        return new IndexedHandle(stock, Wishes.NONE, new Prospect.None("The coordinator plans"));
     }
 
-    static TupleDomain<IcebergColumnHandle> uuidFilterOf(ConnectorTableHandle table) {
-        return table instanceof IndexedHandle indexed ? indexed.uuidFilter : TupleDomain.all();
+    static Wishes wishesOf(ConnectorTableHandle table) {
+        return table instanceof IndexedHandle indexed ? indexed.wishes : Wishes.NONE;
     }
 
     Prospect prospect() {
@@ -61,7 +60,10 @@ public final class IndexedHandle extends IcebergTableHandle {
 
     ScanFilter filterWith(TupleDomain<IcebergColumnHandle> dynamic) {
         return new ScanFilter(
-                getEnforcedPredicate(), TupleDomain.intersect(List.of(getUnenforcedPredicate(), uuidFilter, dynamic)));
+                getEnforcedPredicate(),
+                TupleDomain.intersect(List.of(getUnenforcedPredicate(), wishes.uuids(), dynamic)),
+                wishes.clause(),
+                dynamic.isAll() ? wishes.first() : null);
     }
 
     /** For {@code EXPLAIN ANALYZE}, which prints the handle after the scan. */
@@ -106,11 +108,11 @@ public final class IndexedHandle extends IcebergTableHandle {
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof IndexedHandle handle && super.equals(other) && uuidFilter.equals(handle.uuidFilter);
+        return other instanceof IndexedHandle handle && super.equals(other) && wishes.equals(handle.wishes);
     }
 
     @Override
     public int hashCode() {
-        return Objects.hash(super.hashCode(), uuidFilter);
+        return Objects.hash(super.hashCode(), wishes);
     }
 }

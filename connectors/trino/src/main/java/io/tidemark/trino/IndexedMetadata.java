@@ -1,5 +1,6 @@
 package io.tidemark.trino;
 
+import io.tidemark.connector.FirstRows;
 import io.tidemark.connector.Indexes;
 import io.tidemark.connector.PlanClient;
 import io.tidemark.connector.Source;
@@ -26,12 +27,14 @@ import io.trino.spi.connector.LimitApplicationResult;
 import io.trino.spi.connector.ProjectionApplicationResult;
 import io.trino.spi.connector.RetryMode;
 import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.connector.SortItem;
+import io.trino.spi.connector.SortOrder;
 import io.trino.spi.connector.SystemTable;
+import io.trino.spi.connector.TopNApplicationResult;
 import io.trino.spi.expression.ConnectorExpression;
 import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.session.PropertyMetadata;
 import io.trino.spi.statistics.TableStatisticsMetadata;
-import io.trino.spi.type.UuidType;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,17 +62,14 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
     @Override
     public Optional<ConstraintApplicationResult<ConnectorTableHandle>> applyFilter(
             ConnectorSession session, ConnectorTableHandle table, Constraint constraint) {
-        TupleDomain<IcebergColumnHandle> before = IndexedHandle.uuidFilterOf(table);
-        TupleDomain<IcebergColumnHandle> uuids = before.intersect(constraint
-                .getSummary()
-                .transformKeys(IcebergColumnHandle.class::cast)
-                .filter((column, _) -> column.getType().equals(UuidType.UUID)));
+        Wishes before = IndexedHandle.wishesOf(table);
+        Wishes wishes = before.and(constraint);
         return super.applyFilter(session, table, constraint)
-                .or(() -> uuids.equals(before)
+                .or(() -> wishes.equals(before)
                         ? Optional.empty()
                         : Optional.of(new ConstraintApplicationResult<>(
                                 table, constraint.getSummary(), constraint.getExpression(), false)))
-                .map(result -> result.transform(derived -> indexed(session, derived, uuids)));
+                .map(result -> result.transform(derived -> indexed(session, derived, wishes)));
     }
 
     @Override
@@ -80,7 +80,7 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
             Map<String, ColumnHandle> assignments) {
         return super.applyProjection(session, table, projections, assignments)
                 .map(result -> new ProjectionApplicationResult<>(
-                        indexed(session, result.getHandle(), IndexedHandle.uuidFilterOf(table)),
+                        indexed(session, result.getHandle(), IndexedHandle.wishesOf(table)),
                         result.getProjections(),
                         result.getAssignments(),
                         result.isPrecalculateStatistics()));
@@ -91,9 +91,32 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
             ConnectorSession session, ConnectorTableHandle table, long limit) {
         return super.applyLimit(session, table, limit)
                 .map(result -> new LimitApplicationResult<>(
-                        indexed(session, result.getHandle(), IndexedHandle.uuidFilterOf(table)),
+                        indexed(session, result.getHandle(), IndexedHandle.wishesOf(table)),
                         result.isLimitGuaranteed(),
                         result.isPrecalculateStatistics()));
+    }
+
+    @Override
+    public Optional<TopNApplicationResult<ConnectorTableHandle>> applyTopN(
+            ConnectorSession session,
+            ConnectorTableHandle table,
+            long rows,
+            List<SortItem> order,
+            Map<String, ColumnHandle> assignments) {
+        IcebergTableHandle handle = (IcebergTableHandle) table;
+        SortOrder direction = order.getFirst().getSortOrder();
+        if (!IndexedHandle.wishesOf(table).equals(Wishes.NONE)
+                || !handle.getEnforcedPredicate().isAll()
+                || !handle.getUnenforcedPredicate().isAll()
+                || !(assignments.get(order.getFirst().getName()) instanceof IcebergColumnHandle column)
+                || !column.isBaseColumn()
+                || !ScanFilter.canCompare(column)) {
+            return Optional.empty();
+        }
+        FirstRows first = new FirstRows(
+                ColumnTerms.of(column).orElseThrow(), rows, !direction.isAscending(), direction.isNullsFirst());
+        return Optional.of(new TopNApplicationResult<>(
+                indexed(session, table, new Wishes(TupleDomain.all(), Clauses.EVERY_ROW, first)), false, false));
     }
 
     @Override
@@ -103,7 +126,7 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
             Optional<ConnectorPartitioningHandle> partitioning,
             List<ColumnHandle> columns) {
         return super.applyPartitioning(session, table, partitioning, columns)
-                .map(derived -> indexed(session, derived, IndexedHandle.uuidFilterOf(table)));
+                .map(derived -> indexed(session, derived, IndexedHandle.wishesOf(table)));
     }
 
     @Override
@@ -162,10 +185,9 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
                 .map(table -> new IndexesTable(name, () -> EngineTables.withIndexes(client, table, SqlIndexes::list)));
     }
 
-    private ConnectorTableHandle indexed(
-            ConnectorSession session, ConnectorTableHandle derived, TupleDomain<IcebergColumnHandle> uuids) {
+    private ConnectorTableHandle indexed(ConnectorSession session, ConnectorTableHandle derived, Wishes wishes) {
         IcebergTableHandle handle = (IcebergTableHandle) derived;
-        return new IndexedHandle(handle, uuids, prospect(session, handle));
+        return new IndexedHandle(handle, wishes, prospect(session, handle));
     }
 
     /** An index does not know the value that a column's default gives to older rows. */

@@ -4,6 +4,7 @@ import com.google.common.base.Utf8;
 import io.airlift.slice.Slice;
 import io.tidemark.connector.Field;
 import io.tidemark.connector.Filter;
+import io.tidemark.connector.FirstRows;
 import io.tidemark.connector.Indexes;
 import io.tidemark.connector.Term;
 import io.trino.plugin.iceberg.IcebergColumnHandle;
@@ -23,14 +24,21 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The conditions of one scan.
  *
  * @param enforced holds for whole partitions, so Iceberg reads no other rows and Trino does not test it
  * @param tested is tested again by Trino
+ * @param clause is tested again too
+ * @param first see {@link Wishes}
  */
-record ScanFilter(TupleDomain<IcebergColumnHandle> enforced, TupleDomain<IcebergColumnHandle> tested) {
+record ScanFilter(
+        TupleDomain<IcebergColumnHandle> enforced,
+        TupleDomain<IcebergColumnHandle> tested,
+        Clause clause,
+        @Nullable FirstRows first) {
     static final String UNSERVED = "None fits the filter";
 
     private static final int MOST_SPELLED_OUT = 10_000;
@@ -53,6 +61,14 @@ record ScanFilter(TupleDomain<IcebergColumnHandle> enforced, TupleDomain<Iceberg
 
     /** The names of the indexes that make a request worth sending. */
     List<String> servedBy(Indexes indexes) {
+        return first != null
+                ? first.servedBy(indexes)
+                : Stream.concat(servingDomains(indexes).stream(), clause.servedBy(indexes).stream())
+                        .distinct()
+                        .toList();
+    }
+
+    private List<String> servingDomains(Indexes indexes) {
         Map<Integer, Domain> all = byField(enforced.intersect(tested));
         Set<Integer> beyondPartitions = byField(tested).keySet();
         return indexes.list().stream()
@@ -70,6 +86,8 @@ record ScanFilter(TupleDomain<IcebergColumnHandle> enforced, TupleDomain<Iceberg
     /** Whether it only lists values of indexed columns. Any other condition may rule most files out by itself. */
     boolean onlyListsKeysOf(Indexes indexes) {
         return enforced.isAll()
+                && first == null
+                && clause.servedBy(indexes).isEmpty()
                 && tested.getDomains().orElse(Map.of()).entrySet().stream()
                         .allMatch(condition -> isIndexed(condition.getKey(), indexes)
                                 && condition.getValue().isNullableDiscreteSet());
@@ -77,9 +95,16 @@ record ScanFilter(TupleDomain<IcebergColumnHandle> enforced, TupleDomain<Iceberg
 
     /** Holds wherever this one does. */
     Filter on(Indexes indexes) {
-        return Filter.and(conditions(enforced.intersect(tested))
+        if (first != null) {
+            return Filter.first(first);
+        }
+        Stream<Filter> domains = conditions(enforced.intersect(tested))
                 .filter(condition -> isIndexed(condition.getKey(), indexes))
-                .map(condition -> filterOf(ColumnTerms.of(condition.getKey()).orElseThrow(), condition.getValue()))
+                .map(condition -> filterOf(ColumnTerms.of(condition.getKey()).orElseThrow(), condition.getValue()));
+        return Filter.and(Stream.concat(
+                        domains,
+                        Stream.of(clause.filter())
+                                .filter(_ -> !clause.servedBy(indexes).isEmpty()))
                 .toList());
     }
 
@@ -109,7 +134,7 @@ record ScanFilter(TupleDomain<IcebergColumnHandle> enforced, TupleDomain<Iceberg
         return values.isAll() || (!values.isDiscreteSet() && values.complement().isDiscreteSet());
     }
 
-    private static Filter filterOf(Term term, Domain domain) {
+    static Filter filterOf(Term term, Domain domain) {
         List<Filter> alternatives = new ArrayList<>();
         List<Object> points = new ArrayList<>();
         for (Range range : domain.getValues().getRanges().getOrderedRanges().stream()

@@ -47,7 +47,7 @@ public final class RowFiles {
     private static final int SPARE_ENTRIES = 1 << 16;
 
     /** An index gives this many rows in the time that it takes to fetch one. */
-    private static final int COVERED_ROWS_PER_FETCH = 16;
+    public static final int COVERED_ROWS_PER_FETCH = 16;
 
     private static final int PARALLEL_WRITES = 32;
 
@@ -112,6 +112,11 @@ public final class RowFiles {
         return rows + FIXED_ROWS <= affordableRows(context, totals, request.covered())
                 && HEAP_PER_BYTE * share * rows * totals.bytes() / totals.rows()
                         <= context.cache().budgetBytes();
+    }
+
+    /** How many rows can be fetched for the cost of scanning the table. */
+    public static long fetchesPerScan(NodeContext context, TableState state) {
+        return affordableRows(context, state.files().live(), false);
     }
 
     /** How many rows can be fetched for the cost of scanning these files. */

@@ -11,6 +11,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,28 @@ public record Query(
     /** @param options their {@code order} is ignored */
     public static Answer rows(TableReader reader, ReadOptions options, Function<Schema, Query> query, Memory memory) {
         return reader.read(options, read -> query.apply(read.state().schema()).answer(read, false, memory));
+    }
+
+    /**
+     * An estimate.
+     *
+     * @param entries of indexes that are read to find the rows
+     * @param covered no row is fetched
+     */
+    public record Cost(long rows, long entries, boolean covered) {}
+
+    /** The rows of a filter that indexes narrow, with no pages. The check may throw before any is read. */
+    public static Answer inAnyOrder(
+            TableReader reader, ReadOptions options, Filter where, Consumer<Cost> check, Memory memory) {
+        return reader.read(options, read -> {
+            new IndexChoice(read, memory)
+                    .choose(where, read.columns())
+                    .ifPresent(way -> check.accept(new Cost(
+                            way.rows().getAsLong(),
+                            way.search().probes().mapToLong(read::estimate).sum(),
+                            way.covers(where, read.columns(), read.state().schema()))));
+            return new Query(where, List.of(), null, false).answer(read, true, memory);
+        });
     }
 
     /** How many rows {@link #rows} would give. */

@@ -7,10 +7,13 @@ import io.tidemark.core.HeapAccount;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.engine.plan.Plan;
 import io.tidemark.engine.plan.Planner;
 import io.tidemark.engine.plan.RowFiles;
+import io.tidemark.engine.plan.Selection;
+import io.tidemark.engine.query.Query;
 import io.tidemark.format.key.TextFunction;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.IndexTerms;
@@ -61,6 +64,7 @@ public record EnginePlans(
                 "name_mapping",
                 "maps_loosely",
                 "filter",
+                FirstRows.FIELD,
                 "columns",
                 "estimate",
                 "max_rows",
@@ -99,7 +103,7 @@ public record EnginePlans(
 
     private void answer(Exchange exchange, Fields request, QueriedSnapshot snapshot, TableState known)
             throws IOException {
-        Filter filter = filterOf(request, known, MappedFiles.NONE);
+        Wanted wanted = wantedBy(request, known, MappedFiles.NONE);
         QueriedSnapshot.Found found = snapshot.in(known);
         TableState table = found.table();
         if (!table.schema().equals(known.schema())) {
@@ -108,18 +112,37 @@ public record EnginePlans(
         }
         boolean loose = request.flag("maps_loosely");
         if (loose && !request.optionalText("name_mapping").equals(Optional.of(""))) {
-            filter = filterOf(request, table, MappedFiles.among(table.retainedFiles(FileQuery.ofEachBinding())));
+            wanted = wantedBy(request, table, MappedFiles.among(table.retainedFiles(FileQuery.ofEachBinding())));
         }
+        TableReader reader = server.reader(table);
+        Query.Memory memory = new Query.Memory() {
+            @Override
+            public void forSearch(long keyBytes) {
+                exchange.reserveMemory(HeapAccount.SEARCHES, SEARCH_BYTES + keyBytes);
+            }
+        };
+        Filter filter = wanted.asFilter(reader, found.at(), memory);
         Long mostRows = request.integer("max_rows", 0)
                 .map(rows -> Math.min(rows, RowFiles.MOST_ROWS))
                 .orElse(null);
 
-        Plan plan = new Planner(server.reader(table), table, found.at(), mostRows)
-                .plan(filter, keyBytes -> exchange.reserveMemory(HeapAccount.SEARCHES, SEARCH_BYTES + keyBytes));
+        Plan plan = new Planner(reader, table, found.at(), mostRows).plan(filter, memory::forSearch);
         long rows = plan.countedRows().orElse(Long.MAX_VALUE);
         boolean few = rows <= Objects.requireNonNullElse(mostRows, RowFiles.MOST_ROWS);
         if (!few && plan.indexes().isEmpty()) {
             throw noIndex();
+        }
+        PlanReply reply = new PlanReply(
+                exchange, table, found.at(), plan, new EnginePaths(context.store(), table, snapshot.source(), allowed));
+        boolean wantsRows = request.value("columns").isPresent() && !request.flag("estimate");
+        if (wantsRows && (!few || rows > Selection.FEW_ROWS)) {
+            long fetches = Objects.requireNonNullElseGet(
+                    mostRows, () -> Math.max(Selection.FEW_ROWS, RowFiles.fetchesPerScan(context, table)));
+            QueriedRows queried = new QueriedRows(reader, found.at(), filter, fetches, rows, memory);
+            if (reply.sendRows(queried, request.array("columns"), loose)) {
+                use.notePlan(table, plan.indexes());
+                return;
+            }
         }
         if (!few
                 && (request.flag("estimate")
@@ -127,14 +150,28 @@ public record EnginePlans(
             throw new NoHelp(
                     NoHelp.Reason.TOO_MANY, "Too many rows match in the index " + String.join(", ", plan.indexes()));
         }
-        PlanReply reply = new PlanReply(
-                exchange, table, found.at(), plan, new EnginePaths(context.store(), table, snapshot.source(), allowed));
         if (request.flag("estimate")) {
             reply.sendEstimate(rows);
-        } else if (!few || request.value("columns").isEmpty() || !reply.sendRows(request.array("columns"), loose)) {
+        } else if (!few || !wantsRows || !reply.sendRows(reply.planned(), request.array("columns"), loose)) {
             reply.sendFiles(few);
         }
         use.notePlan(table, plan.indexes());
+    }
+
+    private interface Wanted {
+        Filter asFilter(TableReader reader, long at, Query.Memory memory);
+    }
+
+    private static Wanted wantedBy(Fields request, TableState table, MappedFiles mapped) {
+        if (request.value(FirstRows.FIELD).isEmpty()) {
+            Filter filter = filterOf(request, table, mapped);
+            return (_, _, _) -> filter;
+        }
+        if (request.value("filter").isPresent()) {
+            throw ErrorCode.INVALID.error("Give either filter or first");
+        }
+        return FirstRows.in(request, table, IndexedFilter.of(table, mapped)).orElseThrow(EnginePlans::noIndex)
+                ::asFilter;
     }
 
     private static Filter filterOf(Fields request, TableState table, MappedFiles mapped) {

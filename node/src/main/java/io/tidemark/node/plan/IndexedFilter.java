@@ -59,7 +59,7 @@ record IndexedFilter(List<IndexTerms> indexes) {
                 yield alternatives.contains(Filter.EVERY_ROW) ? Filter.EVERY_ROW : new Filter.AnyOf(alternatives);
             }
             default ->
-                termOf(filter, kinds.getFirst().equals("in"))
+                termOf(filter, List.of("in", "prefix").contains(kinds.getFirst()))
                         .map(term -> condition(kinds.getFirst(), filter, term))
                         .orElse(Filter.EVERY_ROW);
         };
@@ -69,6 +69,12 @@ record IndexedFilter(List<IndexTerms> indexes) {
         return term.integer("field", 0).orElseThrow(() -> ErrorCode.INVALID.error("Missing field 'field'"));
     }
 
+    /** Whether an index has the term's field as the engine reads it. */
+    boolean compares(Fields term) {
+        return termOf(term, false).isPresent();
+    }
+
+    /** @param equality or a prefix, which the functions keep too */
     private Optional<IndexTerms> termOf(Fields filter, boolean equality) {
         long id = fieldIn(filter);
         Type type = widest(Types.parse(filter.text("type")));

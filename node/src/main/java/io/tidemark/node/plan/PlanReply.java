@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -51,7 +52,20 @@ record PlanReply(Exchange exchange, TableState table, long at, Plan plan, Engine
             new Column(Integer.MAX_VALUE - 1, "_file", Type.Primitive.STRING, false),
             new Column(Integer.MAX_VALUE - 2, "_pos", Type.Primitive.LONG, false));
 
-    private static final class TooLarge extends RuntimeException {}
+    static final class TooLarge extends RuntimeException {}
+
+    interface Rows {
+        /** Gives these columns of each row with its address, and returns the names of the indexes that found them. */
+        List<String> forEach(List<Column> columns, ReadOptions options, ObjLongConsumer<Object[]> consumer);
+    }
+
+    /** The plan's own, which must be counted. */
+    Rows planned() {
+        return (columns, options, consumer) -> {
+            plan.forEachRow(columns, options, consumer);
+            return plan.indexes();
+        };
+    }
 
     void sendEstimate(long rows) throws IOException {
         exchange.sendJson(head("estimate")
@@ -60,7 +74,7 @@ record PlanReply(Exchange exchange, TableState table, long at, Plan plan, Engine
     }
 
     /** Returns false, with nothing sent, if the rows are too large or the engine may read other values. */
-    boolean sendRows(List<JsonNode> asked, boolean mapsLoosely) throws IOException {
+    boolean sendRows(Rows rows, List<JsonNode> asked, boolean mapsLoosely) throws IOException {
         MappedFiles mapped = mapsLoosely
                 ? MappedFiles.among(plan.candidates().stream().map(id -> Objects.requireNonNull(table.file(id))))
                 : MappedFiles.NONE;
@@ -81,8 +95,9 @@ record PlanReply(Exchange exchange, TableState table, long at, Plan plan, Engine
         long mostBytes = Math.min(MOST_ROW_BYTES, exchange.sizeOf(HeapAccount.PLANS) / HEAP_PER_ROW_BYTE);
         AtomicLong bytes = new AtomicLong();
         boolean exactTimes = mapsLoosely && columns.stream().anyMatch(PlanReply::hasTimes);
+        List<String> indexes;
         try {
-            plan.forEachRow(
+            indexes = rows.forEach(
                     columns,
                     exactTimes ? ReadOptions.LATEST.withExactTimes() : ReadOptions.LATEST,
                     (values, address) -> {
@@ -107,7 +122,7 @@ record PlanReply(Exchange exchange, TableState table, long at, Plan plan, Engine
             throw e;
         }
         exchange.setHeader("Tidemark-Rows", Integer.toString(writer.finish("").rows()));
-        exchange.setHeader("Tidemark-Indexes", String.join(",", plan.indexes()));
+        exchange.setHeader("Tidemark-Indexes", String.join(",", indexes));
         exchange.setHeader("Tidemark-Exact-Paths", Boolean.toString(paths.exact()));
         exchange.send(MediaType.PARQUET.contentType(), file.toByteArray());
         return true;
