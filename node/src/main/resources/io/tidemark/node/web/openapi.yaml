@@ -148,6 +148,57 @@ paths:
                         fields: {type: array, items: {type: object}, description: The id and the functions of each term}
                         covered: {type: array, items: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/plans/tables:
+    post:
+      operationId: getTablesOfSource
+      summary: Name the tables that follow the very table that an engine knows
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [source]
+              properties:
+                source: {$ref: "#/components/schemas/SourceId"}
+      responses:
+        "200":
+          description: Their names
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tables]
+                properties:
+                  tables: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/plans/catalog:
+    post:
+      operationId: getCatalogOfSource
+      summary: Name the catalog through which an engine's Iceberg table can be followed
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [source, name]
+              properties:
+                source: {$ref: "#/components/schemas/SourceId"}
+                name: {type: string, description: namespace.name}
+      responses:
+        "200":
+          description: The first that has this table under that name
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [catalog]
+                properties:
+                  catalog: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/plans:
     post:
       operationId: plan
@@ -159,7 +210,7 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [source, snapshot_id, filter]
+              required: [source, snapshot_id]
               properties:
                 source: {$ref: "#/components/schemas/SourceId"}
                 snapshot_id: {type: integer, format: int64}
@@ -167,6 +218,17 @@ paths:
                 name_mapping: {type: [string, "null"], description: "Iceberg's property, or empty text for none. It spares a look at the catalog."}
                 maps_loosely: {type: boolean, description: "The engine rounds nanoseconds, and ignores the case of names in files with no field ids. It gets no value that this could change. Indexes cut nanoseconds off, so its filter must also admit the microsecond before a time."}
                 filter: {$ref: "#/components/schemas/PlanFilter"}
+                first:
+                  type: object
+                  description: In place of a filter, the first rows of the whole table in a column's order, with their ties
+                  additionalProperties: false
+                  required: [field, type, rows]
+                  properties:
+                    field: {type: integer}
+                    type: {type: string}
+                    rows: {type: integer, minimum: 1}
+                    descending: {type: boolean}
+                    nulls_first: {type: boolean}
                 columns:
                   type: array
                   description: Asks for the rows themselves
