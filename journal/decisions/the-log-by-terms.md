@@ -85,10 +85,24 @@ The numbered log's counts are from the roofline of 0.5.0, and were not taken aga
 
 - **A fresh read on a folder is ten times dearer.** One that nobody shares took 250 to 290 µs of CPU on the sequencer and 375 to 420 µs on a follower, against 24 to 40 µs. That was `Timeline.fresh` in a loop after 150 slots, twice, on a busy machine.
   A listing opens six folders. A vouched read needs only the first three names, and a follower could look for the next slot by name. Neither was tried.
+  Timed alone later, with 50 slots in the newest folder, the listing took 143 to 166 µs, and one of three names 68 µs. So the shorter listing would save about a third of such a read, and leave it at about six times the old cost.
 - A slot takes one more round trip on AWS, where a listing also costs twelve times a get. A server that is read without pause has up to five listings in flight for a table.
 - Each takeover leaves four tiny objects for good, each checkpoint two, and each rest four.
 - A checkpoint now first needs a fence. On a full store that waits under the lock, as a slot does.
 - **The code is not shorter.** `log.terms` has 1,265 lines and `log.numbered` 1,327. The aim was about a thousand fewer. The writer is half the size, but names, keys and the reader's cases have taken the rest.
+
+### The count of lines
+
+The aim was 1,500 fewer in the log and the catalog than ef6a044d has, apart from what only the upgrade needs. **There are 841 more.** This is `wc -l` of the product's sources.
+
+| | ef6a044d | Now |
+| --- | ---: | ---: |
+| `timeline.log`, with `Catalog` and `log.terms` | 4,383 | 5,212 |
+| The eleven classes about names in `engine` and `node`, from `BareRequests` to `StagedTables` | 1,265 | 1,277 |
+| `log.numbered`, which is not counted | | 1,327 |
+
+All that the terms made needless is in `log.numbered`, and must stay while level 5 is served. A search for methods with no caller found none.
+The rest of the aim rested on [the catalog as one log](the-catalog-as-one-log.md), which came out longer. Deleting the witness and the servers' notes would save about 600 lines, but losses that are noticed today would then pass.
 
 
 ## What keeps each property of a deleted guard
