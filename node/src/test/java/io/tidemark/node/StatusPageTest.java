@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.node.http.Tls;
 import java.io.File;
+import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebDriverException;
@@ -71,10 +74,11 @@ class StatusPageTest {
     @Test
     void followsABuildAndLooksUpRows(@TempDir Path dir) {
         try (TestCluster cluster = new TestCluster(dir)) {
-            Api server = cluster.start("server");
+            Api server =
+                    new Api(cluster.start("server", Map.of(), "--name", "desk").url());
             browser.get(server.url());
             browser.manage().logs().get(LogType.BROWSER);
-            expect("empty", "no tables");
+            expect("empty", "no tables", "tidemark follow", "--index");
 
             Api table = server.createTable(
                     "parcels", "'key': ['id']", "id long", "postcode string", MARKUP.replace(' ', '/') + " string");
@@ -88,7 +92,7 @@ class StatusPageTest {
             assertThat(browser.findElements(By.cssSelector("#plot .build"))).hasSize(1);
 
             Node worker = cluster.start("worker", Map.of(), "--name", "hand");
-            expect("nodes", "sequencer", "hand");
+            expect("nodes", "desk", "sequencer", "hand");
             expect("indexes", "ready");
             find("00501");
             expect("answer", "1 row", "9007199254740993", "00501");
@@ -241,8 +245,10 @@ class StatusPageTest {
             press("Next");
             expect("answer", "101 to 200 of 250 rows");
             assertThat(button("Next").getLocation()).isEqualTo(placeOfNext);
-            press("Next");
+            browser.switchTo().activeElement().sendKeys(Keys.ENTER);
             expect("answer", "201 to 250 of 250 rows");
+            assertThat(browser.switchTo().activeElement().getText()).isEqualTo("Next");
+            assertThat(button("Next").getDomAttribute("aria-disabled")).isEqualTo("true");
             press("Previous");
             expect("answer", "101 to 200");
             press("All 3 columns");
@@ -253,6 +259,7 @@ class StatusPageTest {
                     .until(
                             () -> downloads.toFile().listFiles((_, name) -> name.endsWith(".csv")),
                             files -> files.length == 1);
+            assertThat(browser.switchTo().activeElement().getText()).isEqualTo("Download CSV");
             assertThat(Files.readAllLines(saved[0].toPath())).hasSize(251).contains("\"249\",\"a\",\"'=1+1\"");
             assertThat(saved[0].getName()).matches(".+-by_tag-[0-9]+-[0-9a-z]+\\.csv");
             expect("indexes", "lookups, 0 plans, last at");
@@ -332,6 +339,61 @@ class StatusPageTest {
             draw(beyondReach.formatted(500), 61);
             assertThat(draw(beyondReach.formatted(600), 62))
                     .contains("about 82 s left, at 100 rows a second so far, or 11 s at its limit");
+        }
+    }
+
+    @Test
+    void theTimeLeftUnderALimitRunsOnWhenMergingStarts(@TempDir Path dir) {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            browser.get(cluster.start("server").url());
+            expect("empty", "no tables");
+            String limited = "{rows_done: %d, rows_merged: %d, max_rows_per_second: 100}";
+
+            assertThat(draw(limited.formatted(6500, 0), 65)).contains("about 5 s left, at 100 rows a second");
+            assertThat(draw(limited.formatted(6600, 0), 66))
+                    .contains("about 4 s left")
+                    .doesNotContain("left, at");
+            draw(limited.formatted(6600, 2000), 67);
+            assertThat(draw(limited.formatted(6600, 4000), 68)).contains("about 2 s left, at 2,000 rows a second");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1280, 360})
+    void aBuildsProgressFitsTheScreen(int width, @TempDir Path dir) {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            Api server = cluster.start("server");
+            server.createTable("parcels", "", "id long");
+            browser.executeCdpCommand(
+                    "Emulation.setDeviceMetricsOverride",
+                    Map.of("width", width, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+            browser.get(server.url());
+            expect("indexes", "no index");
+            browser.executeScript("window.fetch = () => new Promise(() => {})");
+            expect("problem", "has not answered");
+
+            assertThat(draw("""
+                            {name: "recipient_postcode", columns: ["upper(no_spaces(recipient.postcode))"], layout: "sorted", phase: "backfill",
+                            rows_done: 12e9, rows_merged: 0, rows_total: 3e10, max_rows_per_second: 1e8}""")).contains("left");
+
+            assertThat(browser.executeScript("""
+                            return [document.documentElement, document.getElementById("indexes")].some((box) => box.scrollWidth > box.clientWidth)""")).isEqualTo(false);
+        } finally {
+            browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+        }
+    }
+
+    @Test
+    void aTokenThatMatchesNoTableIsNotToldToMakeOne(@TempDir Path dir) throws IOException {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            Path users = Files.writeString(dir.resolve("users"), "ana read narrow depot_*");
+            browser.get(cluster.start("server", Map.of("TIDEMARK_TOKEN", "right"), "--access-file", users.toString())
+                    .url());
+            expect("sign-in", "token");
+            type(By.id("token"), "narrow");
+
+            expect("unseen", "certain tables only");
+            assertThat(text("empty")).isEmpty();
         }
     }
 

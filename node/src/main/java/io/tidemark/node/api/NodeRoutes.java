@@ -8,7 +8,6 @@ import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
-import io.tidemark.node.roster.NodeHeader;
 import io.tidemark.node.roster.Roster;
 import java.net.URI;
 import java.time.Duration;
@@ -31,8 +30,12 @@ record NodeRoutes(Server server, HttpTransport transport, Scheduler scheduler, R
                         "GET",
                         "/v1/nodes",
                         Lane.CONTROL,
-                        exchange -> Map.of("nodes", nodes(exchange.visit().caller()), "gone", gone()))
+                        exchange -> view(exchange.visit().caller()))
                 .hidingOtherTables());
+    }
+
+    private Object view(Principal caller) {
+        return Map.of("nodes", nodes(caller), "gone", gone(), "sees_all_tables", caller.seesAllTables());
     }
 
     private List<ObjectNode> nodes(Principal caller) {
@@ -48,7 +51,12 @@ record NodeRoutes(Server server, HttpTransport transport, Scheduler scheduler, R
         List<ObjectNode> nodes = new ArrayList<>(scheduler.map(
                 server.serverUrls(),
                 PARALLEL_PROBES,
-                url -> described(URI.create(url).getAuthority(), "server", byUrlOrName.get(url))
+                url -> described(
+                                byUrlOrName.get(url) instanceof Roster.Member known
+                                        ? known.nodeHeader().name()
+                                        : URI.create(url).getAuthority(),
+                                "server",
+                                byUrlOrName.get(url))
                         .put("url", url)
                         .put("up", transport.healthy(url, PROBE_TIMEOUT))));
         nodes.removeIf(node ->
@@ -70,16 +78,11 @@ record NodeRoutes(Server server, HttpTransport transport, Scheduler scheduler, R
     private List<ObjectNode> gone() {
         return roster.gone().stream()
                 .map(member -> described(
-                                nameOf(member.nodeHeader()), member.nodeHeader().serves() ? "server" : "worker", member)
+                                member.nodeHeader().name(), member.nodeHeader().serves() ? "server" : "worker", member)
                         .put(
                                 "last_heard",
                                 Instant.ofEpochMilli(member.lastHeardMillis()).toString()))
                 .toList();
-    }
-
-    /** As in the list of those that are present. */
-    private static String nameOf(NodeHeader nodeHeader) {
-        return nodeHeader.serves() ? URI.create(nodeHeader.serverUrl()).getAuthority() : nodeHeader.name();
     }
 
     private static ObjectNode described(String name, String role, Roster.@Nullable Member member) {

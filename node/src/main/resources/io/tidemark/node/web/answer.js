@@ -124,6 +124,13 @@ function downloads(question, at, failure) {
 function pager(question, first) {
   const pages = [first];
   const [position, total, controls, failure, rows] = ["span", "span", "span", "div", "div"].map((tag) => element(tag, {}));
+  let shown = 0;
+  const hasPrevious = () => shown > 0;
+  const hasNext = () => Boolean(pages[shown].next);
+  // Both keep their places, so that a second click means the same as the first.
+  const previous = button("Previous", () => turnTo(shown - 1), hasPrevious);
+  const next = button("Next", () => turnTo(shown + 1), hasNext);
+  controls.append(...(first.next ? [previous, next] : []));
   /** @param {number} number */
   async function turnTo(number) {
     try {
@@ -135,15 +142,9 @@ function pager(question, first) {
     const page = pages[number];
     const before = pages.slice(0, number).reduce((sum, each) => sum + each.rows.length, 0);
     position.textContent = first.next ? `${count(before + 1)} to ${count(before + page.rows.length)} of ` : "";
-    // Both keep their places, so that a second click means the same as the first.
-    controls.replaceChildren(
-      ...(first.next
-        ? [
-            Object.assign(button("Previous", () => turnTo(number - 1)), { disabled: number === 0 }),
-            Object.assign(button("Next", () => turnTo(number + 1)), { disabled: !page.next }),
-          ]
-        : []),
-    );
+    shown = number;
+    previous.ariaDisabled = String(!hasPrevious());
+    next.ariaDisabled = String(!hasNext());
     failure.replaceChildren();
     rows.replaceChildren(...rowsOf(page));
   }

@@ -6,7 +6,7 @@ import { bytes, count, element, grid, millis, moment, plural, show, span } from 
  *   rows_done: number, rows_merged: number, rows_total: number, plan_instant: number, plan_time: string, max_rows_per_second: number | null,
  *   debt_files: number, runs: number, bytes: number, pinned_bytes: number, lock_ms: {plan: number | null, final: number | null}}} Index
  * @typedef {{since_ms: number, indexes: {name: string, lookups: number, plans: number, last_ms: number | null}[]}} Use
- * @typedef {{sorted: number, merged: number, atBest?: boolean, seen?: Rates}} Rates
+ * @typedef {{sorted: number, merged: number, ofMerging?: boolean, atBest?: boolean, seen?: Rates}} Rates
  * @typedef {{time: number, sorted: number, merged: number, limit: number | null}} Reading
  */
 
@@ -53,6 +53,11 @@ function ratesOf(table, index, now) {
   const sorted = Math.min((latest.sorted - from.sorted) / seconds, latest.limit ?? Infinity);
   const seen = { sorted, merged: (latest.merged - from.merged) / seconds };
   const watched = steps.length >= STEPS_FOR_A_RATE;
+  const merges = steps.filter((step) => step.sorted === index.rows_total && step.merged > 0);
+  if (merges.length > 1) {
+    const merged = (latest.merged - merges[0].merged) / (Math.max(1, now - merges[0].time) / 1000);
+    return { sorted: 0, merged, ofMerging: true };
+  }
   if (latest.limit && sorted < NEAR_LIMIT * latest.limit && !(watched && steps[steps.length - 1].time - from.time >= LIMITED_WATCH_MS)) {
     return { sorted: latest.limit, merged: 0, atBest: true, seen: watched ? seen : undefined };
   }
@@ -66,15 +71,17 @@ function ratesOf(table, index, now) {
  */
 function estimate(index, rates) {
   const unsorted = index.rows_total - index.rows_done;
-  const limited = rates.atBest || (unsorted > 0 && rates.sorted >= NEAR_LIMIT * (index.max_rows_per_second ?? Infinity));
+  const limited = rates.atBest || rates.sorted >= NEAR_LIMIT * (index.max_rows_per_second ?? Infinity);
   const cost = limited ? LIMITED_MERGE_COST : MERGE_COST;
   const seconds = (unsorted + cost * (index.rows_total - index.rows_merged)) / (rates.sorted + cost * rates.merged);
-  const rate = Math.round(unsorted > 0 || rates.merged === 0 ? rates.sorted : rates.merged);
+  // A rate over both phases is that of neither.
+  const rate = unsorted > 0 ? rates.sorted : rates.ofMerging ? rates.merged : 0;
+  const pace = rate > 0 ? `, at ${count(Math.round(rate))} rows a second` : "";
   if (rates.atBest) {
     const lately = rates.seen && estimate(index, rates.seen);
     return lately ? `${lately} so far, or ${span(seconds)} at its limit` : seconds > 0 ? `at least ${span(seconds)} left` : "";
   }
-  return seconds > 0 && seconds < Infinity ? `about ${span(seconds)} left, at ${count(rate)} rows a second` : "";
+  return seconds > 0 && seconds < Infinity ? `about ${span(seconds)} left${pace}` : "";
 }
 
 /**

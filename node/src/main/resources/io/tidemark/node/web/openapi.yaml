@@ -1129,6 +1129,7 @@ paths:
                 additionalProperties: false
                 required: [nodes, gone]
                 properties:
+                  sees_all_tables: {type: boolean, description: False for a token that is for certain tables}
                   nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
                   gone:
                     description: Those that this server stopped hearing from in the last day, the latest first

@@ -71,7 +71,8 @@ async function showCluster(current) {
     showNodes(members, found?.[0].sequencer);
     show("missing", `There is no table “${name}”. It may have been dropped.`);
     byId("missing").hidden = name === "" || found !== undefined;
-    byId("empty").hidden = tables.length > 0;
+    byId("empty").hidden = tables.length > 0 || members.sees_all_tables === false;
+    byId("unseen").hidden = tables.length > 0 || members.sees_all_tables !== false;
     byId("table").hidden = found === undefined;
   }
 }

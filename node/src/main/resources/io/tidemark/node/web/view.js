@@ -63,7 +63,7 @@ export function note(text) {
  */
 export function grid(headings, rows, whenEmpty) {
   /** @type {(tag: string, cells: Content[]) => HTMLElement} */
-  const line = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));
+  const line = (tag, cells) => element("tr", {}, ...cells.map((cell, place) => element(tag, { "data-heading": headings[place] }, cell)));
   return rows.length === 0
     ? note(whenEmpty)
     : element("table", {}, line("th", headings), ...rows.map((row) => line("td", row)));
@@ -118,17 +118,20 @@ export function span(seconds) {
 }
 
 /**
- * It is disabled until its action has ended.
+ * It ignores presses until its action has ended, and while it is not `usable`. A disabled button would lose the keyboard's focus.
  * @param {string} label
  * @param {() => unknown} action
+ * @param {() => boolean} usable
  * @returns {HTMLElement}
  */
-export function button(label, action) {
-  const made = /** @type {HTMLButtonElement} */ (element("button", { type: "button", class: "plain" }, label));
+export function button(label, action, usable = () => true) {
+  const made = element("button", { type: "button", class: "plain" }, label);
   made.addEventListener("click", async () => {
-    made.disabled = true;
-    await action();
-    made.disabled = false;
+    if (made.ariaDisabled !== "true") {
+      made.ariaDisabled = "true";
+      await action();
+      made.ariaDisabled = String(!usable());
+    }
   });
   return made;
 }

@@ -319,7 +319,10 @@ public final class Sequencer implements AutoCloseable {
                 }
             }
         } catch (RuntimeException e) {
-            LOG.warn("The sequencer of table {} stops", state().name(), e);
+            // Only the closing of its scheduler interrupts it.
+            if (!(e.getCause() instanceof InterruptedException)) {
+                LOG.warn("The sequencer of table {} stops", state().name(), e);
+            }
         } finally {
             if (!idle) {
                 close();
