@@ -301,6 +301,12 @@ public final class ModelSource {
             boolean delta,
             boolean counts)
             implements SourceHead {
+        /** Delta's commit lies beside its files, so it shows their store even when none is left. */
+        @Override
+        public Optional<String> witnessFor(String location) {
+            return Optional.of(current.listing()).filter(_ -> delta);
+        }
+
         @Override
         public String uuid() {
             return UUID;
