@@ -60,4 +60,4 @@ It comes from reading each caller of the store's `delete` and each record of the
 - `Garbage.namedBy` alone knows what a state names. The simulation checks it against a list of its own after every deletion.
 - A sequencer of 0.3.0 has none of the new guards for as long as it leads.
 
-The [changelog](../../CHANGELOG.md#what-the-fixes-cost) lists what these guards cost.
+The changelog of ef6a044d lists what these guards cost, under "What the fixes cost".
