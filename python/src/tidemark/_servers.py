@@ -36,7 +36,8 @@ class Server:
         response = self._pool.request(
             method,
             self.url + path,
-            json=to_json(body),
+            body=body if isinstance(body, bytes) else None,
+            json=None if isinstance(body, bytes) else to_json(body),
             headers={**self._pool.headers, **headers},
             preload_content=False,
             redirect=False,

@@ -60,6 +60,7 @@ class TableInfo(TypedDict):
     id: str
     columns: list[Column]
     key: list[str]
+    latest_by: NotRequired[str]
     instant: int
     oldest_instant: int
     indexes: list[IndexStatus]

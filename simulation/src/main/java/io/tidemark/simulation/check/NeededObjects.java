@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The objects that a state reads, worked out apart from the product's own idea of garbage. */
 final class NeededObjects {
@@ -49,6 +50,9 @@ final class NeededObjects {
                         .forEach(shard -> needWithTwin.accept(shard.slice().location())));
         state.ledger().runs().forEach(receipts -> needed.add(receipts.location()));
         state.ledger().runsOfRecent().forEach(receipts -> needWithTwin.accept(receipts.location()));
+        state.tail().ranks().markers().values().stream()
+                .flatMap(run -> Stream.ofNullable(run.location()))
+                .forEach(needWithTwin);
         Consumer<Shard> need = shard -> needed.add(shard.slice().location());
         for (Index index : state.indexes().values()) {
             index.coverage()

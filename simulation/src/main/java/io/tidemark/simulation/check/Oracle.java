@@ -8,6 +8,7 @@ import io.tidemark.engine.plan.FileStatistics;
 import io.tidemark.engine.verify.Verification;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.format.tail.Positions;
 import io.tidemark.simulation.model.Cargo;
 import io.tidemark.simulation.model.Question;
 import io.tidemark.simulation.model.TableModel;
@@ -100,7 +101,9 @@ public final class Oracle implements StoreWatcher {
         this.world = world;
         this.faults = faults;
         this.objects = objects;
-        this.model = new TableModel(Question.positionsOf(schema, schema.keyColumns()));
+        this.model = new TableModel(
+                Question.positionsOf(schema, schema.keyColumns()),
+                schema.ranked() ? schema.columns().indexOf(schema.rankColumn()) : -1);
         this.auditor = new Auditor(world, objects, auditCache, model, sabotaged::contains);
         this.paths = new RecordPaths(world);
         this.copies = new RowCopies(objects);
@@ -277,8 +280,15 @@ public final class Oracle implements StoreWatcher {
                         .filter(cargo -> cargo.kind() != Cargo.Kind.DELETES)
                         .flatMap(cargo -> cargo.rows().stream())
                         .toList();
+                // A delete excuses nothing where it may be ignored, or where its key's writes are merged in their
+                // order.
+                boolean inOrder = state().schema().ranked()
+                        || write.cargo().stream().anyMatch(cargo -> cargo.kind() == Cargo.Kind.UPDATES);
+                List<Cargo> judged = write.cargo().stream()
+                        .filter(cargo -> !inOrder || cargo.kind() != Cargo.Kind.DELETES)
+                        .toList();
                 Violation.unless(
-                        model.wipes(write, sent),
+                        model.wipes(new Write(write.requestId(), judged, write.upsert()), sent),
                         () -> "Request " + write.requestId() + " would wipe nothing: " + error.getMessage());
             }
             default -> throw error;
@@ -509,8 +519,17 @@ public final class Oracle implements StoreWatcher {
         if (change instanceof Committed commit) {
             String id = commit.claim().requestId();
             Violation.unless(!refused.contains(id), () -> "Request " + id + " was refused, and then committed");
-            model.commit(after.instant(), Objects.requireNonNull(writes.get(id)));
+            Map<Integer, Positions> ignored =
+                    commit.ranked() == null ? Map.of() : commit.ranked().ignored();
+            model.commit(
+                    after.instant(),
+                    Objects.requireNonNull(writes.get(id)),
+                    new TableModel.OldDeletes(
+                            before.ledger().voidBefore(),
+                            (part, position) ->
+                                    ignored.getOrDefault(part, Positions.NONE).has(position)));
             committedUploads.addAll(commit.claim().uploads());
+            noteMerges(commit, Objects.requireNonNull(writes.get(id)));
         } else if (change instanceof DeletionBegun begun) {
             String id = begun.deletion().requestId();
             Violation.unless(begunDeletions.add(id), () -> "Deletion " + id + " began twice");
@@ -551,6 +570,15 @@ public final class Oracle implements StoreWatcher {
         world.reachIf(!after.tail().log().behind().isEmpty(), RarePath.FILE_LEFT_BEHIND);
         auditor.afterRecord(change, after);
         watchers.forEach(watcher -> watcher.accept(change, after));
+    }
+
+    private void noteMerges(Committed commit, Write write) {
+        long others = write.cargo().stream()
+                .filter(cargo ->
+                        cargo.kind() != Cargo.Kind.UPDATES && !cargo.rows().isEmpty())
+                .count();
+        world.reachIf(commit.staged() == null && commit.parts().size() > others, RarePath.UPDATE_MERGED);
+        world.reachIf(commit.staged() == null && commit.parts().size() > others + 1, RarePath.UPDATE_MERGED_AGAIN);
     }
 
     private Set<String> neededAt(long instant) {

@@ -17,10 +17,12 @@ import io.tidemark.engine.lookup.Count;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.model.Cargo;
@@ -39,10 +41,12 @@ import io.tidemark.timeline.state.TableState;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -188,8 +192,36 @@ public final class Client {
 
     public Cargo upload(TableSpec spec, PartKind kind, List<Object[]> rows) {
         long basis = Math.min(spec.instant(), oracle.acknowledged());
-        String token = new PartWriter(store, process).write(spec, kind, rows.iterator());
-        return cargo(token, kind == PartKind.ROWS ? Cargo.Kind.ROWS : Cargo.Kind.DELETES, rows, basis);
+        Omissions omissions = new Omissions();
+        if (kind == PartKind.RANKED_DELETES) {
+            for (Object[] key : rows) {
+                BitSet leftOut = new BitSet();
+                leftOut.set(spec.schema().latestBy(), key[key.length - 1] == null);
+                omissions.addRow(leftOut);
+            }
+        }
+        return cargo(
+                write(spec, kind, rows, omissions),
+                kind == PartKind.ROWS ? Cargo.Kind.ROWS : Cargo.Kind.DELETES,
+                rows,
+                basis,
+                List.of());
+    }
+
+    /** @param named the positions of the columns that the rows set. The others must be null. */
+    public Cargo uploadUpdates(TableSpec spec, List<Integer> named, List<Object[]> rows) {
+        long basis = Math.min(spec.instant(), oracle.acknowledged());
+        List<Column> columns = spec.schema().columns();
+        Omissions omissions = new Omissions();
+        omissions.addToAllRows(columns.stream()
+                .filter(column -> !named.contains(columns.indexOf(column)))
+                .toList());
+        return cargo(write(spec, PartKind.UPDATES, rows, omissions), Cargo.Kind.UPDATES, rows, basis, named);
+    }
+
+    private String write(TableSpec spec, PartKind kind, List<Object[]> rows, Omissions omissions) {
+        return new PartWriter(store, process)
+                .write(spec.schema(), CompletableFuture.completedFuture(spec), kind, rows.iterator(), omissions);
     }
 
     /** Writes plain Parquet outside the table, as a program that knows nothing of indexes would. */
@@ -209,7 +241,7 @@ public final class Client {
         rows.forEach(writer::write);
         writer.finish(location);
         put.accept(location, bytes.toByteArray());
-        return cargo(location, Cargo.Kind.FILE, rows, 0);
+        return cargo(location, Cargo.Kind.FILE, rows, 0, List.of());
     }
 
     public Write newRequest(List<Cargo> cargo, boolean upsert) {
@@ -366,8 +398,13 @@ public final class Client {
         return process.name() + "-" + names.getAndIncrement();
     }
 
-    private static Cargo cargo(String name, Cargo.Kind kind, List<Object[]> rows, long basis) {
+    private static Cargo cargo(String name, Cargo.Kind kind, List<Object[]> rows, long basis, List<Integer> named) {
         return new Cargo(
-                name, kind, rows.stream().map(Cells::row).toList(), rows.isEmpty() ? 0 : rows.getFirst().length, basis);
+                name,
+                kind,
+                rows.stream().map(Cells::row).toList(),
+                rows.isEmpty() ? 0 : rows.getFirst().length,
+                basis,
+                named);
     }
 }

@@ -2,6 +2,7 @@ package io.tidemark.simulation.model;
 
 import io.tidemark.simulation.world.Violation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -12,8 +13,10 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a table at each instant, from nothing but what writers asked for and the order of their commits. */
@@ -26,18 +29,41 @@ public final class TableModel {
     private final Map<String, Long> instantByRequest = new HashMap<>();
     private final Map<String, String> requestByCargo = new HashMap<>();
 
+    /** That of the {@code latest_by} column, or -1. */
+    private final int timePosition;
+
+    private final List<TimedDelete> timedDeletes = new ArrayList<>();
+
+    private record TimedDelete(List<@Nullable Object> key, Object time, long instant) {}
+
+    /**
+     * A delete keeps older rows out for at least as long as requests are remembered. After that the table may go either way.
+     *
+     * @param before the instant of the oldest request that is remembered
+     * @param keptOut by the place of a write's part among those that are not empty, and its position there
+     */
+    public record OldDeletes(long before, BiPredicate<Integer, Integer> keptOut) {}
+
     public TableModel(List<Integer> keyPositions) {
-        this.keyPositions = keyPositions;
+        this(keyPositions, -1);
     }
 
-    public void commit(long instant, Write write) {
+    public TableModel(List<Integer> keyPositions, int timePosition) {
+        this.keyPositions = keyPositions;
+        this.timePosition = timePosition;
+    }
+
+    public void commit(long instant, Write write, OldDeletes old) {
         Violation.unless(
                 instantByRequest.putIfAbsent(write.requestId(), instant) == null,
                 () -> "Request " + write.requestId() + " committed a second time, at " + instant);
         boolean firstImport = everWritten.isEmpty()
+                && timePosition < 0
                 && !write.upsert()
                 && write.cargo().stream().allMatch(cargo -> cargo.kind() == Cargo.Kind.FILE);
         List<List<@Nullable Object>> rows = new ArrayList<>(rowsAt(instant));
+        List<Cargo> effective = new ArrayList<>();
+        int part = 0;
         for (Cargo cargo : write.cargo()) {
             Violation.unless(
                     requestByCargo.putIfAbsent(cargo.name(), write.requestId()) == null,
@@ -45,22 +71,84 @@ public final class TableModel {
             if (cargo.kind() == Cargo.Kind.FILE) {
                 files.add(cargo);
             }
-            for (List<@Nullable Object> row : cargo.rows()) {
-                if (cargo.kind() == Cargo.Kind.DELETES) {
-                    remove(rows, row);
-                    continue;
+            List<List<@Nullable Object>> taken = new ArrayList<>();
+            for (int position = 0; position < cargo.rows().size(); position++) {
+                List<@Nullable Object> row = cargo.rows().get(position);
+                boolean oldDeletesHold = old.keptOut.test(part, position);
+                if (cargo.kind() == Cargo.Kind.DELETES
+                        ? delete(rows, row, instant)
+                        : put(rows, cargo, row, firstImport, oldDeletesHold ? 0 : old.before)) {
+                    taken.add(row);
                 }
-                if (!keyPositions.isEmpty() && !firstImport) {
-                    remove(rows, Cells.pick(row, keyPositions));
-                }
-                rows.add(row);
-                everWritten.add(row);
             }
+            effective.add(cargo.with(taken));
+            part += cargo.rows().isEmpty() ? 0 : 1;
         }
         Violation.unless(
-                !wipes(write, rowsAt(instant - 1)),
+                !wipes(new Write(write.requestId(), effective, write.upsert()), rowsAt(instant - 1)),
                 () -> "Request " + write.requestId() + " wiped a value in a column that it lacks, at " + instant);
         rowsByInstant.put(instant, rows);
+    }
+
+    /** Returns whether it took effect. */
+    private boolean delete(List<List<@Nullable Object>> rows, List<@Nullable Object> keyAndTime, long instant) {
+        List<@Nullable Object> key = keyAndTime.subList(0, keyPositions.size());
+        if (keyAndTime.size() > key.size()) {
+            Object time = Objects.requireNonNull(keyAndTime.getLast());
+            timedDeletes.add(new TimedDelete(key, time, instant));
+            if (hasNewer(rows, key, time)) {
+                return false;
+            }
+        }
+        remove(rows, key);
+        return true;
+    }
+
+    /** Returns whether it took effect. */
+    private boolean put(
+            List<List<@Nullable Object>> rows,
+            Cargo cargo,
+            List<@Nullable Object> given,
+            boolean firstImport,
+            long deletesFrom) {
+        List<@Nullable Object> key = Cells.pick(given, keyPositions);
+        if (timePosition >= 0) {
+            Object time = Objects.requireNonNull(given.get(timePosition));
+            if (hasNewer(rows, key, time)
+                    || timedDeletes.stream()
+                            .anyMatch(delete -> delete.instant >= deletesFrom
+                                    && Cells.equal(delete.key, key)
+                                    && Cells.compare(delete.time, time) > 0)) {
+                everWritten.add(given);
+                return false;
+            }
+        }
+        List<@Nullable Object> row =
+                cargo.kind() == Cargo.Kind.UPDATES ? updated(rowsOf(rows, key).toList(), given, cargo.named()) : given;
+        if (!keyPositions.isEmpty() && !firstImport) {
+            remove(rows, key);
+        }
+        rows.add(row);
+        everWritten.add(row);
+        return true;
+    }
+
+    /** Of the duplicates of a first import, it keeps the values of the last. */
+    private static List<@Nullable Object> updated(
+            List<List<@Nullable Object>> stored, List<@Nullable Object> given, List<Integer> named) {
+        List<@Nullable Object> old = stored.isEmpty() ? List.of() : stored.getLast();
+        @Nullable Object[] values = Arrays.copyOf(old.toArray(), Math.max(old.size(), Collections.max(named) + 1));
+        named.forEach(position -> values[position] = position < given.size() ? given.get(position) : null);
+        return Cells.row(values);
+    }
+
+    private boolean hasNewer(List<List<@Nullable Object>> rows, List<@Nullable Object> key, Object time) {
+        return rowsOf(rows, key)
+                .anyMatch(row -> Cells.compare(Objects.requireNonNull(row.get(timePosition)), time) > 0);
+    }
+
+    private Stream<List<@Nullable Object>> rowsOf(List<List<@Nullable Object>> rows, List<@Nullable Object> key) {
+        return rows.stream().filter(row -> Cells.equal(Cells.pick(row, keyPositions), key));
     }
 
     /** Whether the write, whose rows all have the same columns, replaces one of these that has a value in another. */
@@ -72,7 +160,7 @@ public final class TableModel {
             }
         }
         return write.cargo().stream()
-                .filter(cargo -> cargo.kind() != Cargo.Kind.DELETES)
+                .filter(cargo -> cargo.kind() == Cargo.Kind.ROWS || cargo.kind() == Cargo.Kind.FILE)
                 .anyMatch(cargo -> replaced.stream()
                         .filter(old -> old.stream().skip(cargo.columns()).anyMatch(Objects::nonNull))
                         .anyMatch(old -> cargo.rows().stream()

@@ -65,7 +65,7 @@ final class Neighbour {
     }
 
     private void create() {
-        Shape shape = dice.among(Shape.values());
+        Shape shape = dice.among(Shape.NO_KEY, Shape.KEY, Shape.COMPOSITE_KEY);
         Client client = owner.create(new TableDefinition(owner.process().name(), shape.schema(), retention));
         world.reachIf(tablesMade++ > 0, RarePath.TABLE_MADE_AGAIN);
         table = client;

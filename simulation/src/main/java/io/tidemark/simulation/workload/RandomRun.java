@@ -42,7 +42,7 @@ public final class RandomRun {
     public RandomRun(World world) {
         this.world = world;
         this.dice = world.dice();
-        Shape shape = dice.among(Shape.NO_KEY, Shape.KEY, Shape.KEY, Shape.COMPOSITE_KEY);
+        Shape shape = dice.among(Shape.NO_KEY, Shape.KEY, Shape.KEY, Shape.COMPOSITE_KEY, Shape.LATEST_BY);
         retention = new Retention(dice.among(0, 2, 10, 3600), dice.among(3, 10, 30, 3600), dice.among(0, 5, 3600));
         Settings settings = tinySettings();
         followed = dice.chance(0.15);
@@ -51,9 +51,10 @@ public final class RandomRun {
         this.cluster = new Cluster(world, followed ? Shape.FOLLOWED : shape.schema(), retention, settings);
         this.rows = new RowMaker(dice);
         chooseWhoTrustsClocks();
-        if (dice.chance(0.3)) {
+        boolean needsNewestLevel = !followed && shape == Shape.LATEST_BY;
+        if (!needsNewestLevel && dice.chance(0.3)) {
             upgradeDuringTheRun();
-        } else if (dice.chance(0.2)) {
+        } else if (!needsNewestLevel && dice.chance(0.2)) {
             world.note(() -> "The feature level stays at that of the last release");
             cluster.releaseLevelOn(_ -> false);
         }
@@ -105,7 +106,7 @@ public final class RandomRun {
         values.put("bounds_files", dice.among("2", "8"));
         values.put("spread_pages", dice.among("1", "4", "64"));
         values.put("page_files", dice.among("1", "2", "4", "2048"));
-        values.put("receipts_per_run", dice.among("3", "8", "100000"));
+        values.put("receipts_per_run", dice.among("3", "8", "40", "100000"));
         values.put("idle_millis", "100");
         return Settings.DEFAULT.with(values);
     }
@@ -204,7 +205,10 @@ public final class RandomRun {
 
     private static boolean holdsMovedKeysOrReceipts(String location) {
         return location.contains("/work/")
-                && (location.endsWith(".keys") || location.endsWith(".receipts") || location.contains(".requests"));
+                && (location.endsWith(".keys")
+                        || location.endsWith(".receipts")
+                        || location.contains(".requests")
+                        || location.contains(".markers"));
     }
 
     /** A stale answer lasts only moments, so some users do nothing but ask one server for the latest instant. */

@@ -48,10 +48,42 @@ final class RowMaker {
                 .toList();
     }
 
+    /** Most have a time after the key. */
+    List<Object[]> timedKeys(Schema schema) {
+        return rows(schema).stream()
+                .map(row -> new Object[] {row[0], dice.chance(0.8) ? row[1] : null})
+                .toList();
+    }
+
+    /** The required columns, and some others. */
+    List<Integer> columnsOfAnUpdate(Schema schema) {
+        return IntStream.range(0, schema.columns().size())
+                .filter(i -> schema.columns().get(i).required() || dice.nextBoolean())
+                .boxed()
+                .toList();
+    }
+
+    List<Object[]> updates(Schema schema, List<Integer> named) {
+        return rows(schema).stream()
+                .map(row -> IntStream.range(0, row.length)
+                        .mapToObj(i -> named.contains(i) ? row[i] : null)
+                        .toArray())
+                .toList();
+    }
+
+    /** Time goes on, but events come shuffled and often tie. Some are very late, and a few are from a clock that is far ahead. */
+    private int eventTime() {
+        int now = (int) (serial / 6);
+        return dice.chance(0.01) ? now + 1000 : dice.chance(0.15) ? dice.between(-5, now) : now - dice.between(0, 4);
+    }
+
     private Object[] row(Schema schema) {
         Object[] row = Arrays.copyOf(
                 new Object[] {dice.oneOf(ids), dice.between(0, 1), serial++, dice.oneOf(TAGS), load()},
                 schema.columns().size());
+        if (schema.ranked()) {
+            row[1] = eventTime();
+        }
         if (schema.columns().get(1).type() == Type.Primitive.LONG) {
             row[1] = ((Integer) row[1]).longValue();
         }

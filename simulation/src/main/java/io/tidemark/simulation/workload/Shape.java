@@ -9,7 +9,9 @@ import java.util.List;
 enum Shape {
     NO_KEY(List.of()),
     KEY(List.of("id")),
-    COMPOSITE_KEY(List.of("id", "leg"));
+    COMPOSITE_KEY(List.of("id", "leg")),
+    /** The leg is the time of an event. */
+    LATEST_BY(List.of("id"));
 
     /** A followed table has no key and no required column, and its indexes hold no ints. */
     static final Schema FOLLOWED = Schemas.create(
@@ -35,6 +37,6 @@ enum Shape {
     }
 
     Schema schema() {
-        return schema;
+        return this == LATEST_BY ? Schemas.withLatestBy(schema, "leg") : schema;
     }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.simulation.workload;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.TableSpec;
@@ -12,6 +13,7 @@ import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.model.Cargo;
 import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.world.Dice;
+import io.tidemark.timeline.state.TableHeader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,7 @@ final class Writer {
     private final RowMaker rows;
     private final List<Write> earlier = new ArrayList<>();
     private final double unawareness;
+    private final double updating;
     private @Nullable TableSpec spec;
 
     /** {@code unawareness} is how often it writes with no regard to the indexes that there are now. */
@@ -35,6 +38,7 @@ final class Writer {
         this.dice = dice;
         this.rows = rows;
         this.unawareness = unawareness;
+        this.updating = dice.among(0.0, 0.0, 0.2, 0.7);
     }
 
     void step() {
@@ -85,16 +89,37 @@ final class Writer {
         int files = unaware && dice.chance(0.3) ? dice.between(1, count) : 0;
         List<Cargo> cargo = new ArrayList<>();
         while (cargo.size() < count - files) {
-            cargo.add(
-                    known.schema().keyed() && dice.chance(0.2)
-                            ? client.upload(known, PartKind.DELETES, rows.keys(known.schema()))
-                            : client.upload(
-                                    known, PartKind.ROWS, dice.chance(0.02) ? List.of() : rows.rows(known.schema())));
+            cargo.add(upload(known, unaware));
         }
         while (cargo.size() < count) {
             cargo.add(client.writeFile(known.schema(), rows.rows(known.schema())));
         }
         return client.newRequest(cargo, dice.nextBoolean());
+    }
+
+    private Cargo upload(TableSpec known, boolean unaware) {
+        Schema schema = known.schema();
+        TableHeader table = client.oracle().state().header();
+        // The log does not show whether a marker that was past its time kept an update out.
+        boolean markersLast = table.retention().requestSeconds() >= 3600;
+        boolean timedDeletes =
+                schema.ranked() && (markersLast || table.retention().eraseSeconds() > 0);
+        if (schema.keyed() && dice.chance(0.2)) {
+            return timedDeletes && dice.chance(0.8)
+                    ? client.upload(known, PartKind.RANKED_DELETES, rows.timedKeys(schema))
+                    : client.upload(known, PartKind.DELETES, rows.keys(schema));
+        }
+        if (schema.keyed()
+                && table.level() == FeatureLevel.NEWEST
+                && (markersLast || !timedDeletes)
+                && dice.chance(updating)) {
+            List<Integer> named = rows.columnsOfAnUpdate(schema);
+            return client.uploadUpdates(known, named, rows.updates(schema, named));
+        }
+        // A writer of 0.5.0 knows of no latest_by.
+        TableSpec seen =
+                unaware ? new TableSpec(known.id(), known.instant(), schema.withLatestBy(0), known.indexes()) : known;
+        return client.upload(seen, PartKind.ROWS, dice.chance(0.02) ? List.of() : rows.rows(schema));
     }
 
     private void commitLater(Duration delay, Write write) {

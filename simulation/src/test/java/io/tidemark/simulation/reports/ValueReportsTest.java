@@ -124,7 +124,7 @@ class ValueReportsTest {
             story.build(layout, "amount");
             Cargo ints = story.client.writeFile(
                     Story.schema(List.of(), "id int", "amount int"), Collections.singletonList(row(1, 10)));
-            story.commit(new Cargo(ints.name(), ints.kind(), List.of(List.of(1, 10L)), 2, ints.basis()));
+            story.commit(new Cargo(ints.name(), ints.kind(), List.of(List.of(1, 10L)), 2, ints.basis(), List.of()));
 
             // No command renames or retypes a column, and adding it again as another type is refused.
             assertThatThrownBy(
