@@ -40,7 +40,8 @@ def judge_errors(
         # Iceberg's protocol has errors of its own, which the judge of plans knows.
         if call.status != NO_REPLY and not overtaken and call.kind != "plan":
             possible = call.ok or call.error in _POSSIBLE.get(call.kind, set()) | {"unavailable"}
-            verdict.require(promise, possible or call.line in guarded, call, call.reply if not call.ok else "")
+            early = "latest_by" in call.request and "needs feature level" in call.reply.get("message", "")
+            verdict.require(promise, possible or early or call.line in guarded, call, call.reply if not call.ok else "")
 
     uploaded = {call.reply["part"]: call.start for call in calls if call.kind == "upload" and call.ok}
     for commit in commits:

@@ -75,6 +75,9 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
     verdict.figures = figures(record, all_commits, all_builds, faults)
     verdict.figures["plans_of_rows"] = judge_plans(record, verdict)
     verdict.figures["deletions"] = len({call.reply["instant"] for call in record if call.kind == "delete" and call.ok})
+    verdict.figures["commits_with_updates"] = sum(
+        any(part["kind"] == "updates" for part in commit.parts) for commit in all_commits if commit.acknowledgement
+    )
     verdict.figures["commits_by_level"] = commits_by_level
     verdict.figures |= {"reads_of_followed_tables": followed_reads}
     return verdict

@@ -4,24 +4,43 @@ from collections.abc import Callable
 from itertools import chain
 from typing import Any
 
+from ..load.tables import ALL_COLUMNS
 from ..record import Json, Row
 
 
 class Model:
-    """Parts are applied in commit order, and their rows in position order. The last write of a key wins."""
+    """Parts are applied in commit order, and their rows in position order. The last write wins unless older."""
 
     def __init__(self, definition: Json) -> None:
         self._key: list[str] = definition["key"]
+        self._latest_by: str | None = definition.get("latest_by")
         self._rows: dict[object, list[Row]] = {}
+        self._deleted_up_to: dict[object, int] = {}
 
     def apply(self, part: Json, supersedes: bool) -> None:
         positions = [part["columns"].index(name) for name in self._key]
         for row in part["rows"]:
             key = tuple(row[position] for position in positions) if positions else len(self._rows)
+            if self._latest_by in part["columns"] and not self._admits(key, part, row):
+                continue
             if part["kind"] == "deletes":
                 self._rows.pop(key, None)
+            elif part["kind"] == "updates":
+                stored = zip(ALL_COLUMNS, next(iter(self._rows.get(key, [])), ()))
+                values = dict(stored) | dict(zip(part["columns"], row))
+                self._rows[key] = [tuple(map(values.get, ALL_COLUMNS))]
             else:
-                self._rows[key] = [row] if supersedes else [*self._rows.get(key, []), row]
+                self._rows[key] = [row] if supersedes or self._latest_by else [*self._rows.get(key, []), row]
+
+    def _admits(self, key: object, part: Json, row: Row) -> bool:
+        """No run is as long as a delete keeps older rows out."""
+        assert self._latest_by
+        time = row[part["columns"].index(self._latest_by)]
+        if part["kind"] == "deletes":
+            self._deleted_up_to[key] = max(time, self._deleted_up_to.get(key, time))
+        elif time < self._deleted_up_to.get(key, time):
+            return False
+        return all(stored[ALL_COLUMNS.index(self._latest_by)] <= time for stored in self._rows.get(key, []))
 
     def remove(self, rows: set[Row]) -> None:
         self._rows = {key: [row for row in kept if row not in rows] for key, kept in self._rows.items()}

@@ -96,4 +96,4 @@ def _key_of(key: list[str], part: Json, row: Row) -> Row:
 def _has_more(row: Row, part: Json) -> bool:
     """Whether the row has a value in a column that the part's rows lack."""
     missing = (value for name, value in zip(ALL_COLUMNS, row) if name not in part["columns"])
-    return part["kind"] != "deletes" and any(value is not None for value in missing)
+    return part["kind"] == "rows" and any(value is not None for value in missing)

@@ -17,6 +17,7 @@ from .engines import Engines
 from .flicker import flicker
 from .follower import Follower
 from .lake import Lake
+from .merger import Merger
 from .operator import Builder, Janitor
 from .pruner import Pruner
 from .reader import Reader
@@ -41,6 +42,7 @@ def record(options: Namespace) -> None:
     followers = [Follower(run, options.source)] if options.source else []
     pruners = [Pruner(run, ["id"]), Pruner(run, [])]
     own = sessions + [pruner.session for pruner in pruners]
+    mergers: list[Merger] = []
     engines = Engines(run, options.dir) if options.engines else None
     signal.signal(signal.SIGTERM, lambda *_: run.stopping.set())
 
@@ -56,6 +58,13 @@ def record(options: Namespace) -> None:
             followers.append(follower)
             follower.create()
             _together(run, [*follower.clients(), *(engines.clients(follower) if engines else [])])
+
+    def merge(latest_by: str | None) -> None:
+        if Client(pruners[0].session, f"merger-{latest_by}").await_newest_level():
+            merger = Merger(run, latest_by)
+            merger.create()
+            mergers.append(merger)
+            _together(run, merger.clients())
 
     def subjects() -> list[Session | Follower]:
         return [*own, *followers]
@@ -77,10 +86,11 @@ def record(options: Namespace) -> None:
         if engines:
             clients += [work for subject in subjects() for work in engines.clients(subject)]
         clients += [follow_delta] if options.delta_source else []
+        clients += [partial(merge, "seq"), partial(merge, None)]
         if options.java_writer:
             clients += [Writer(session, "java", options.java_writer).work for session in sessions]
         _together(run, [end_load, partial(recycle, run), partial(flicker, sessions[0]), *clients])
-        builders += [pruner.builder for pruner in pruners]
+        builders += [pruner.builder for pruner in pruners] + [merger.builder for merger in mergers]
         _together(run, (partial(audit, builder, options.lull) for builder in builders))
         _together(run, [*(follower.audit for follower in followers), *(bulk.audit for bulk in bulks)])
         if engines:

@@ -62,6 +62,7 @@ class Table:
     retain_seconds: int
     request_seconds: int
     most_rows_per_part: int
+    latest_by: str | None = None
 
     @property
     def forgets_requests(self) -> bool:
@@ -74,7 +75,7 @@ class Table:
             "key": self.key,
             "retain_seconds": self.retain_seconds,
             "request_seconds": self.request_seconds,
-        }
+        } | ({"latest_by": self.latest_by} if self.latest_by else {})
 
     def value(self, column: str, random: Random) -> Any:
         """Skewed, so that some keys are overwritten all the time and some postcodes have many rows."""

@@ -31,6 +31,9 @@ final class TrafficOptions {
             description = "How long a few writers hold commits back. Default: ${DEFAULT-VALUE}.")
     int holdSeconds = 120;
 
+    @Option(names = "--latest-by", description = "The table goes by event_time, so that held commits come too late.")
+    boolean latestBy;
+
     @Option(names = "--retain-seconds", description = "The table's retention. Default: ${DEFAULT-VALUE}.")
     int retainSeconds = 60;
 
@@ -56,7 +59,8 @@ final class TrafficOptions {
                 Duration.ofNanos((long) (30e9 / rate)),
                 burst,
                 unawarePercent,
-                Duration.ofSeconds(holdSeconds));
+                Duration.ofSeconds(holdSeconds),
+                latestBy);
     }
 
     Trial.Settings settings() {

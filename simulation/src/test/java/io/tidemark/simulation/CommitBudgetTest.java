@@ -17,6 +17,7 @@ import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.iceberg.write.Cookies;
 import io.tidemark.iceberg.write.Sender;
@@ -31,6 +32,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -84,8 +86,39 @@ class CommitBudgetTest {
             process.sleep(Duration.ofSeconds(quietSeconds));
 
             turns.count(() -> server.execute("t", new Commit("r", parts, List.of(), false)))
-                    .assertAtMost(store.capabilitiesOf("tables/").mayBeSwapped() ? 4 : 3);
+                    .assertAtMost(turnsOfParts());
         });
+    }
+
+    /** Even the late ones among them are decided from memory. */
+    @Test
+    void latestByCostsPartsThatAreAboutOnTimeNoRequest() {
+        onATable(true, server -> {
+            List<String> parts = List.of(
+                    part(server, PartKind.ROWS, 1L, "new", 7L),
+                    part(server, PartKind.ROWS, -1L, "late", 4L),
+                    part(server, PartKind.RANKED_DELETES, 2L, 6L));
+
+            turns.count(() -> server.execute("t", new Commit("r", parts, List.of(), false)))
+                    .assertAtMost(turnsOfParts());
+            assertThat(server.table("t").history().lastEntry().getValue().ignored())
+                    .isOne();
+        });
+    }
+
+    /** It reads its own file, the footer and keys of the table's one file and then the row, and writes and loads the merged part. */
+    @Test
+    void anUpdateAlsoReadsItsRowsAndWritesThemWhole() {
+        onATable(server -> {
+            List<String> parts = List.of(part(server, PartKind.UPDATES, -1L, "b"));
+
+            turns.count(() -> server.execute("t", new Commit("r", parts, List.of(), false)))
+                    .assertAtMost(13);
+        });
+    }
+
+    private int turnsOfParts() {
+        return store.capabilitiesOf("tables/").mayBeSwapped() ? 4 : 3;
     }
 
     /** A large import leaves its receipts in an archive, which each later file is looked up in. */
@@ -179,6 +212,10 @@ class CommitBudgetTest {
     }
 
     private void onATable(Consumer<Server> test) {
+        onATable(false, test);
+    }
+
+    private void onATable(boolean latestBy, Consumer<Server> test) {
         turns.run(_ -> {
             Turns.Node started = turns.startServer();
             Server server = started.server();
@@ -188,9 +225,15 @@ class CommitBudgetTest {
             turns.on(node, () -> {
                 List<ColumnDefinition> columns = List.of(
                         new ColumnDefinition("id", "long", true), new ColumnDefinition("text", "string", false));
-                server.createTable(new TableDefinition("t", Schemas.create(columns, List.of("id")), Retention.DEFAULT));
-                server.execute(
-                        "t", new Commit("first", List.of(part(server, PartKind.ROWS, -1L, "a")), List.of(), false));
+                Schema plain = Schemas.create(columns, List.of("id"));
+                Schema schema = latestBy
+                        ? Schemas.withLatestBy(
+                                Schemas.withColumn(plain, new ColumnDefinition("at", "long", false)), "at")
+                        : plain;
+                Object[] first = Arrays.copyOf(
+                        new Object[] {-1L, "a", 5L}, schema.columns().size());
+                server.createTable(new TableDefinition("t", schema, Retention.DEFAULT));
+                server.execute("t", new Commit("first", List.of(part(server, PartKind.ROWS, first)), List.of(), false));
                 test.accept(server);
                 return true;
             });

@@ -28,6 +28,10 @@ public final class TableModel {
     public void apply(int batch) {
         LongStream.concat(workload.upserts(batch), workload.deletes(batch)).forEachOrdered(serial -> {
             long key = workload.keyOf(serial);
+            // Event times rise with the serials.
+            if (workload.traffic().latestBy() && serial < lastWriteByKey.getOrDefault(key, -1)) {
+                return;
+            }
             liveRows += (workload.isDelete(serial) ? 0 : 1) - (liveSerial(key).isPresent() ? 1 : 0);
             if (key == serial) {
                 // An update can overtake the commit that first brings its key.

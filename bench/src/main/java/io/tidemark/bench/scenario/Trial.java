@@ -15,10 +15,12 @@ import io.tidemark.bench.traffic.Instants;
 import io.tidemark.bench.traffic.Lookups;
 import io.tidemark.bench.traffic.OwnTable;
 import io.tidemark.bench.traffic.QuestionMix;
+import io.tidemark.bench.workload.Rows;
 import io.tidemark.bench.workload.TableShape;
 import io.tidemark.bench.workload.Traffic;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.client.IndexDefinition;
+import io.tidemark.client.NewTable;
 import io.tidemark.client.Table;
 import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
@@ -59,6 +61,8 @@ public final class Trial implements AutoCloseable {
             Judge.Verdict checked,
             JsonNode tableAtEnd,
             Map<String, Object> rig) {}
+
+    private static final int ROWS_PER_RANKED_IMPORT = 2_000_000;
 
     private final Rig rig;
     private final Workload workload;
@@ -117,10 +121,21 @@ public final class Trial implements AutoCloseable {
             Supplier<List<String>> uris,
             IntFunction<String> writeBatch) {
         String name = "shipments_" + rig.scheduler().uniqueName().substring(0, 8);
-        Table table = rig.client()
-                .createTable(name, workload.rows().columns(), workload.shape().keyColumns(), settings.retention());
+        NewTable plain = new NewTable(
+                        name, workload.rows().columns(), workload.shape().keyColumns())
+                .withRetention(settings.retention());
+        boolean latestBy = workload.traffic().latestBy();
+        Table table = rig.client().createTable(latestBy ? plain.withLatestBy(Rows.EVENT_TIME) : plain);
         long start = System.nanoTime();
-        long instant = table.importFiles("import", uris.get()).instantOrThrow();
+        List<String> files = uris.get();
+        // Such a table holds the keys of each import in memory.
+        int atOnce =
+                latestBy ? Math.max(1, ROWS_PER_RANKED_IMPORT / workload.shape().rowsPerFile()) : files.size();
+        long instant = 0;
+        for (int from = 0; from < files.size(); from += atOnce) {
+            instant = table.importFiles("import-" + from, files.subList(from, Math.min(files.size(), from + atOnce)))
+                    .instantOrThrow();
+        }
         return opening(rig, workload, table, instant, start, writeBatch);
     }
 

@@ -4,10 +4,12 @@ import io.tidemark.bench.workload.Workload;
 import io.tidemark.client.Table;
 import io.tidemark.client.TableWriter;
 import io.tidemark.core.Scheduler;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** A table of the cluster's own. Its writers use the library, or name files if they are unaware ones. */
 public final class OwnTable implements Destination {
@@ -38,15 +40,23 @@ public final class OwnTable implements Destination {
     }
 
     private List<String> prepare(int batch) {
-        List<Object[]> keys = workload.deletes(batch)
-                .mapToObj(serial -> workload.rows().keyValues(workload.keyOf(serial)))
-                .toList();
+        List<Object[]> keys = workload.deletes(batch).mapToObj(this::deleteOf).toList();
         Iterable<Object[]> rows =
                 () -> workload.upserts(batch).mapToObj(workload::row).iterator();
         if (keys.isEmpty()) {
             return List.of(writer.prepare(rows));
         }
-        CompletableFuture<String> deletes = scheduler.fork(() -> writer.prepareDeletes(keys));
+        CompletableFuture<String> deletes =
+                scheduler.fork(() -> writer.ranked() ? writer.prepareDeletesUpTo(keys) : writer.prepareDeletes(keys));
         return List.of(writer.prepare(rows), scheduler.await(deletes));
+    }
+
+    private Object[] deleteOf(long serial) {
+        Object[] key = workload.rows().keyValues(workload.keyOf(serial));
+        Object[] row = writer.ranked() ? workload.rows().narrowRow(workload.keyOf(serial), serial) : null;
+        return row == null
+                ? key
+                : Stream.concat(Stream.of(key), Stream.of(row).filter(Instant.class::isInstance))
+                        .toArray();
     }
 }

@@ -10,9 +10,16 @@ import java.time.Duration;
  * @param burst all writers are due in the same second, and not spread over the period
  * @param unawarePercent writers that only register files and know nothing of indexes
  * @param hold how long the slow writers hold a commit back
+ * @param latestBy the table goes by the time of events, which deletes then hold too
  */
 public record Traffic(
-        int writers, int rowsPerCommit, Duration period, boolean burst, int unawarePercent, Duration hold) {
+        int writers,
+        int rowsPerCommit,
+        Duration period,
+        boolean burst,
+        int unawarePercent,
+        Duration hold,
+        boolean latestBy) {
     public static final Traffic NONE = new Traffic(0, 2, Duration.ofSeconds(1), false, 0, Duration.ZERO);
 
     private static final int WRITERS_PER_SLOW_ONE = 64;
@@ -23,6 +30,10 @@ public record Traffic(
                     + "% unaware) with " + rowsPerCommit + " rows every " + period
                     + ": a commit needs at least 2 rows, the period must be positive, and the share from 0 to 100");
         }
+    }
+
+    public Traffic(int writers, int rowsPerCommit, Duration period, boolean burst, int unawarePercent, Duration hold) {
+        this(writers, rowsPerCommit, period, burst, unawarePercent, hold, false);
     }
 
     /** When a batch is due, from the start of ingest. Writers take turns. */

@@ -291,6 +291,7 @@ final class Mutations {
                     QueryMutations.ALL,
                     BackupMutations.ALL,
                     WipeMutations.ALL,
+                    MergeMutations.ALL,
                     EntryMutations.ALL,
                     LossMutations.ALL,
                     StoreMutations.ALL,

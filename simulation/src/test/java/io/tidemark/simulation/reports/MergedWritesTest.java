@@ -1,0 +1,250 @@
+package io.tidemark.simulation.reports;
+
+import static io.tidemark.simulation.reports.Story.row;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.Compact;
+import io.tidemark.engine.command.Repair;
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.repair.NewDeletes;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.TableSpec;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.model.Cargo;
+import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.model.Write;
+import io.tidemark.simulation.world.Call;
+import io.tidemark.simulation.world.Hold;
+import io.tidemark.store.Twins;
+import io.tidemark.timeline.state.Retention;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Late rows, markers and updates, in the orders that random runs seldom meet. The oracle checks every instant. */
+class MergedWritesTest {
+    private static final Schema PLAIN =
+            Story.schema(List.of("id"), "id int", "at long", "status string", "depot string");
+    private static final Schema RANKED = Schemas.withLatestBy(PLAIN, "at");
+
+    @Test
+    void aMarkerThatIsNotDurableYetKeepsAnOlderRowOut() {
+        Story.tell(RANKED, story -> {
+            story.write(row(2, 1L, "other", null));
+            behind(story, deleteUpTo(story, 1, 5), story.upload(story.spec(), row(1, 4L, "late", null)));
+
+            assertThat(rows(story)).containsExactly(List.of(2, 1L, "other"));
+        });
+    }
+
+    @Test
+    void aMarkerLastsAsLongAsItsRequestIsRemembered() {
+        Story.tell(
+                1, RANKED, new Retention(1, 60, 3600), Settings.DEFAULT.with(Map.of("clean_millis", "1000")), story -> {
+                    story.commit(deleteUpTo(story, 1, 5));
+                    story.client.process().sleep(Duration.ofSeconds(55));
+                    story.write(row(1, 4L, "kept out", null));
+                    assertThat(rows(story)).isEmpty();
+
+                    story.client.process().sleep(Duration.ofSeconds(5));
+                    story.write(row(2, 1L, "other", null));
+                    story.await(
+                            "the marker to go",
+                            () -> story.state().tail().ranks().markers().isEmpty());
+                    story.write(row(1, 4L, "let in", null));
+                    assertThat(rows(story)).contains(List.of(1, 4L, "let in"));
+                });
+    }
+
+    @Test
+    void aNewSequencerFindsTheRowsAndStoredMarkersThatItHasNotSeen() {
+        Story.tell(1, RANKED, Retention.DEFAULT, Settings.DEFAULT.with(Map.of("receipts_per_run", "800")), story -> {
+            story.write(row(0, 9L, "new", null));
+            for (int batch = 0; batch < 12; batch++) {
+                int from = 1 + 50 * batch;
+                story.commit(story.client.upload(
+                        story.spec(),
+                        PartKind.RANKED_DELETES,
+                        IntStream.range(from, from + (batch == 0 ? 300 : 60))
+                                .mapToObj(id -> row(id, 5L))
+                                .toList()));
+            }
+            story.await("a merge", () -> story.state().tail().ranks().markers().size() < 4);
+            story.cluster.sequencer().crash();
+            Cargo late = story.upload(
+                    story.state().spec(),
+                    IntStream.range(0, 612)
+                            .mapToObj(id -> row(id, 4L, "late", null))
+                            .toArray(Object[][]::new));
+            Write write = story.request(late);
+            story.await("a sequencer", () -> Client.succeeds(() -> story.client.commit(write)));
+            story.cluster.servers().stream()
+                    .filter(server -> !server.process().alive())
+                    .forEach(Machine::restart);
+
+            assertThat(story.cluster.oracle().model().rowsAt(story.state().instant()))
+                    .containsExactly(List.of(0, 9L, "new"), List.of(611, 4L, "late"));
+        });
+    }
+
+    @Test
+    void anUpdateBehindACommitThatIsNotDurableYetKeepsItsValues() {
+        Story.tell(PLAIN, story -> {
+            story.write(row(1, 1L, "new", "LHR"));
+            Cargo rival = story.upload(story.spec(), row(1, 2L, "new", "EDI"));
+            Write update = story.request(setStatus(story, 1, "out"));
+            Hold merge = story.hold(MergedWritesTest::storesMergedRows);
+            CompletableFuture<Long> updated = story.meanwhile(writer -> writer.commit(update));
+            story.reach(merge);
+            behind(story, rival, () -> {
+                merge.release();
+                return updated;
+            });
+
+            assertThat(rows(story)).containsExactly(List.of(1, 2L, "out", "EDI"));
+        });
+    }
+
+    @Test
+    void anUpdateBehindADeletionThatIsNotDurableYetStartsFromNulls() {
+        updateBesideADeletion(true);
+    }
+
+    @Test
+    void anUpdateBringsBackNoValueThatADeletionHasTaken() {
+        updateBesideADeletion(false);
+    }
+
+    private static void updateBesideADeletion(boolean holdsItsRecord) {
+        Story.tell(PLAIN, story -> {
+            story.write(row(1, 1L, "new", "LHR"));
+            story.build(Layout.SORTED, "depot");
+            Write update = story.request(setStatus(story, 1, "out"));
+            Hold merge = story.hold(MergedWritesTest::storesMergedRows);
+            CompletableFuture<Long> updated = story.meanwhile(writer -> writer.commit(update));
+            story.reach(merge);
+            Hold record = story.hold(call -> holdsItsRecord
+                    && Story.PUT_OF_A_SLOT.test(call)
+                    && story.state().pins().values().stream()
+                            .anyMatch(pin -> pin.deletion() != null
+                                    && !pin.deletion().found().isEmpty()));
+            Question lhr = Question.of(PLAIN, story.state().index("depot"), Condition.equalTo("LHR"));
+            CompletableFuture<Long> deleted = story.meanwhile(owner -> owner.deleteWhere("lhr", lhr));
+            if (holdsItsRecord) {
+                story.reach(record);
+                merge.release();
+                story.client.process().sleep(Duration.ofMillis(200));
+                record.release();
+            }
+            long instant = story.outcomeOf(deleted);
+            merge.release();
+
+            assertThat(rows(story, story.outcomeOf(updated))).containsExactly(Arrays.asList(1, null, "out"));
+            assertThat(story.outcomeOf(updated)).isGreaterThan(instant);
+        });
+    }
+
+    @Test
+    void anUpdateOfAHotKeyCommitsThoughItsWritersNeverPause() {
+        Story.tell(Story.ofQuickNodes(1, PLAIN), 2, story -> {
+            AtomicBoolean done = new AtomicBoolean();
+            TableSpec spec = story.spec();
+            List<CompletableFuture<Boolean>> writers = IntStream.range(0, 4)
+                    .mapToObj(_ -> story.meanwhile(writer -> {
+                        for (long at = 0; !done.get() && at < 40; at++) {
+                            writer.commit(writer.newRequest(
+                                    List.of(writer.upload(
+                                            spec, PartKind.ROWS, List.<Object[]>of(row(1, at, "new", "LHR")))),
+                                    true));
+                        }
+                        return done.get();
+                    }))
+                    .toList();
+            story.await("the writers", () -> story.state().files().nextId() > 3);
+            story.commit(setStatus(story, 1, "out"));
+            done.set(true);
+
+            assertThat(writers.stream().map(story::outcomeOf)).containsOnly(true);
+        });
+    }
+
+    @Test
+    void aRepairTakesNoLateRowForProofThatANewerOneIsDead() {
+        Story.tell(RANKED, story -> {
+            List<Cargo> files = List.of(
+                    story.client.writeFile(RANKED, List.of(row(1, 9L, "newest", null), row(2, 1L, "deleted", null))),
+                    story.client.writeFile(RANKED, List.of(row(1, 4L, "late", null), row(3, 1L, "other", null))));
+            long first = story.client.commit(story.client.newRequest(files, false));
+            story.delete(2);
+            story.client.execute(new Compact(false));
+            String vector = Objects.requireNonNull(story.state()
+                            .files()
+                            .addedAt(first)
+                            .iterator()
+                            .next()
+                            .vector())
+                    .slice()
+                    .location();
+            List.of(vector, Twins.of(vector), NewDeletes.spareOf(vector)).forEach(story.cluster.oracle()::sabotage);
+
+            assertThatThrownBy(() -> story.client.execute(new Repair(List.of(), false, false)))
+                    .hasMessageContaining(vector);
+        });
+    }
+
+    private static boolean storesMergedRows(Call call) {
+        return call.from().startsWith("server")
+                && call.writes()
+                && call.subject().endsWith(".parquet");
+    }
+
+    private static Cargo deleteUpTo(Story story, int id, long at) {
+        return story.client.upload(story.spec(), PartKind.RANKED_DELETES, List.<Object[]>of(row(id, at)));
+    }
+
+    private static Cargo setStatus(Story story, int id, String status) {
+        return story.client.uploadUpdates(story.spec(), List.of(0, 2), List.<Object[]>of(row(id, null, status, null)));
+    }
+
+    private static void behind(Story story, Cargo first, Cargo second) {
+        Write later = story.request(second);
+        behind(story, first, () -> story.meanwhile(writer -> writer.commit(later)));
+    }
+
+    /** The second commit reaches the sequencer while the first one's slot is being written. */
+    private static void behind(Story story, Cargo first, Supplier<CompletableFuture<Long>> second) {
+        Write earlier = story.request(first);
+        Hold slot = story.hold(Story.PUT_OF_A_SLOT);
+        CompletableFuture<Long> one = story.meanwhile(writer -> writer.commit(earlier));
+        story.reach(slot);
+        CompletableFuture<Long> other = second.get();
+        story.client.process().sleep(Duration.ofMillis(200));
+        slot.release();
+        assertThat(story.outcomeOf(other)).isGreaterThan(story.outcomeOf(one));
+    }
+
+    private static List<List<@Nullable Object>> rows(Story story) {
+        return story.client.read(null, ReadOptions.LATEST, Duration.ZERO).rows();
+    }
+
+    private static List<List<@Nullable Object>> rows(Story story, long instant) {
+        return story.client
+                .read(null, ReadOptions.LATEST.withAt(instant), Duration.ZERO)
+                .rows();
+    }
+}
