@@ -23,6 +23,18 @@ class WriteTest(TableTest):
             self.assertCountEqual(rows_of(reader.scan(snapshot_id=first.snapshot_id)), rows(a=1, b=1).to_pylist())
         self.assertCountEqual(self.own_rows(first.sequence_number), rows(a=1, b=1).to_pylist())
 
+    def test_under_latest_by_no_reader_sees_a_late_row(self) -> None:
+        properties = {"tidemark.key": "id", "tidemark.latest-by": "v"}
+        table = catalog(warehouse="upserts").create_table(self.identifier, SCHEMA, properties=properties)
+        table.append(pa.concat_tables([rows(a=5, b=1), rows(a=4)]))
+        first = table.current_snapshot()
+        table.append(rows(a=3, b=2))
+        with self.assertRaisesRegex(BadRequestError, "latest_by"):
+            table.append(pa.Table.from_pylist([{"id": "c"}], SCHEMA))
+        for reader in [self.load(), self.load(warehouse="manifests")]:
+            self.assertCountEqual(rows_of(reader.scan()), rows(a=5, b=2).to_pylist())
+            self.assertCountEqual(rows_of(reader.scan(snapshot_id=first.snapshot_id)), rows(a=5, b=1).to_pylist())
+
     def test_any_other_append_replaces_no_row(self) -> None:
         catalog().create_table(self.identifier, SCHEMA, properties={"tidemark.key": "id"}).append(rows(a=1))
         for table in [self.load(), self.load(warehouse="writers")]:

@@ -59,6 +59,24 @@ class ClientTest(unittest.TestCase):
     def setUp(self):
         self.table = self.connect().table("t" + uuid.uuid4().hex)
 
+    def test_late_rows_updates_and_deletes_go_by_latest_by(self):
+        columns = {"id": "string", "at": "long", "status": "string", "depot": "string"}
+        table = self.connect().create_table(self.table.name, columns, key=["id"], latest_by="at")
+        index = table.create_index("id", ["id"])
+        rows = {"id": ["a", "b"], "at": [5, 5], "status": ["new", "new"], "depot": ["LHR", "LHR"]}
+
+        first = table.write(rows, request_id="first")
+        table.write({"id": ["a", "a"], "at": [6, 4], "status": ["out", "late"]}, update=True)
+        table.delete({"id": ["a", "b"], "at": [5, 6]})
+        table.write(rows)
+
+        self.assertEqual(table.write(rows, request_id="first"), first)
+        self.assertEqual(table.info()["latest_by"], "at")
+        index.wait()
+        self.assertEqual(
+            index.lookup(one_of(["a", "b"])).rows(), [{"id": "a", "at": 6, "status": "out", "depot": "LHR"}]
+        )
+
     def connect(self, **options):
         return self.enterContext(Client([server["url"] for server in servers], **{"token": TOKEN} | options))
 

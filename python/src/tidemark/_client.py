@@ -1,4 +1,5 @@
-from collections.abc import Callable, Sequence
+import secrets
+from collections.abc import Callable, Mapping, Sequence
 from typing import Literal, Self
 from urllib.parse import quote
 
@@ -9,6 +10,7 @@ from ._index import Index
 from ._query import Order, Query, query_fields
 from ._servers import Servers
 from ._types import BackupOutcome, BackupProgress, IndexDefinition, TableInfo
+from ._writes import commit
 
 
 class Table:
@@ -32,6 +34,18 @@ class Table:
         """Points a followed table at its renamed source, as `namespace.name`. That must have the same UUID."""
         alter(self._servers, self._path, {"source": source})
         return self.info()
+
+    def write(self, rows: object, *, update: bool = False, request_id: str | None = None) -> int:
+        """Commits an Arrow table, a data frame or a dict of columns, and returns the instant.
+
+        With `update` it sets only those columns, and each key keeps its other values. After `unavailable` the outcome is unknown,
+        and only a call with the same `request_id` is sure not to commit twice.
+        """
+        return commit(self._servers, self._path, "updates" if update else "rows", rows, request_id)
+
+    def delete(self, keys: object, *, request_id: str | None = None) -> int:
+        """As `write`, for the key's columns. If it also has the table's `latest_by` column, newer rows stay."""
+        return commit(self._servers, self._path, "deletes", keys, request_id)
 
     def index(self, name: str) -> Index:
         return Index(self._servers, self._path, name)
@@ -99,6 +113,27 @@ class Client:
 
     def table(self, name: str) -> Table:
         return Table(self._servers, name)
+
+    def create_table(
+        self,
+        name: str,
+        columns: Mapping[str, str],
+        *,
+        key: Sequence[str] = (),
+        latest_by: str | None = None,
+        retain_seconds: int | None = None,
+        request_seconds: int | None = None,
+    ) -> Table:
+        """`columns` has each one's type. Of a key's rows the one with the greatest value of `latest_by` is live, or else the last."""
+        options = {"latest_by": latest_by, "retain_seconds": retain_seconds, "request_seconds": request_seconds}
+        body = {
+            "name": name,
+            "columns": [{"name": column, "type": kind} for column, kind in columns.items()],
+            "key": [key] if isinstance(key, str) else key,
+        } | {option: value for option, value in options.items() if value is not None}
+        tag = {"Tidemark-Request": secrets.token_hex(16)}
+        self._servers.retry(lambda server: server.call("POST", "/v1/tables", body, tag))
+        return self.table(name)
 
     def table_names(self) -> list[str]:
         return list(self._servers.read("/v1/tables")["tables"])

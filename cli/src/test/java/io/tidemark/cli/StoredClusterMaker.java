@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -134,6 +135,21 @@ final class StoredClusterMaker {
         long skippedToMillis = cluster.stateOf("trimmed").instant() / 1000;
         Site.eventually().until(() -> System.currentTimeMillis() > skippedToMillis + 10_000);
         followWithATail();
+        cluster.killNode();
+    }
+
+    /** A checkpoint has stored and held markers. The last commit has an ignored row, and waits in the tail. */
+    void makeLatestBy() throws IOException {
+        start("--set upkeep_millis=3600000 --set receipts_per_run=800");
+        shell.ok(
+                "table create latest id:long at:long status:string --key id --latest-by at --retain 36500d --remember 36500d");
+        shell.ok("write latest - --format csv", "id,at,status\n1,9,newest\n2,1,deleted\n");
+        shell.ok(
+                "delete latest - --format csv",
+                IntStream.range(100, 400).mapToObj(id -> id + ",5\n").collect(Collectors.joining("", "id,at\n", "")));
+        shell.ok("delete latest - --format csv", "id,at\n2,5\n");
+        shell.ok("clean latest --purge");
+        shell.ok("write latest - --format csv", "id,at,status\n1,4,late\n3,1,new\n");
         cluster.killNode();
     }
 

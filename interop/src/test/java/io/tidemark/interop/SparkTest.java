@@ -154,6 +154,32 @@ class SparkTest {
     }
 
     @Test
+    void lateRowsAndUpdatesAreReadRightlyAtEachInstant() {
+        spark.sql("CREATE TABLE default.latest (id int, at bigint, status string, depot string)"
+                + " TBLPROPERTIES ('tidemark.key' = 'id', 'tidemark.latest-by' = 'at')");
+        spark.sql("INSERT INTO upserts.default.latest VALUES (1, 12, 'delivered', 'LHR'), (1, 9, 'in_transit', 'LHR')");
+        spark.sql("INSERT INTO upserts.default.latest VALUES (1, 10, 'late', 'EDI'), (2, 1, 'new', 'EDI')");
+        Table table = cluster.client.table("latest");
+        long updated = table.writer()
+                .update("u", List.of("id", "at", "status"), List.<Object[]>of(new Object[] {2, 2L, "out"}))
+                .instantOrThrow();
+
+        for (int compactions = 0; compactions < 2; compactions++) {
+            spark.sql("REFRESH TABLE default.latest");
+            assertRows(
+                    "SELECT status, depot FROM default.latest",
+                    List.of(List.of("delivered", "LHR"), List.of("out", "EDI")));
+            assertRows(
+                    "SELECT status FROM tidemark.default.`latest@" + (updated - 1) + "`",
+                    List.of(List.of("delivered"), List.of("new")));
+            table.compact();
+        }
+        assertThatThrownBy(() -> spark.sql("UPDATE default.latest SET status = 'x' WHERE id = 1"))
+                .hasMessageContainingAll(
+                        "UPDATE, DELETE, MERGE", "warehouse=upserts", "tidemark write --update", "tidemark delete");
+    }
+
+    @Test
     void createsAsSelectAndAddsColumns() {
         spark.sql(
                 "CREATE TABLE default.made AS SELECT id, named_struct('a', id, 'b', array('x')) AS nested, date '2027-01-05' AS day, timestamp '2027-01-05 10:00:00' + make_interval(0, 0, 0, 0, 0, 0, id) AS at, cast(id / 4 AS decimal(9, 2)) AS price FROM range(10)");

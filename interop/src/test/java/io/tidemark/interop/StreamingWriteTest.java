@@ -120,6 +120,24 @@ class StreamingWriteTest extends WithJavaCatalog {
     }
 
     @Test
+    void underLatestByAnUpsertsOwnDeleteTakesNoNewerRow() throws IOException {
+        Table table = create(Map.of("tidemark.key", "v", "tidemark.latest-by", "id"));
+        table.newAppend()
+                .appendFile(file(table, "late", 12))
+                .appendFile(file(table, "gone", 12))
+                .commit();
+        DataFile twice = file(table, "twice", 8, 7);
+        delta(table)
+                .addRows(file(table, "late", 9))
+                .addRows(twice)
+                .addDeletes(keys(table, 2, "late", "twice", "gone"))
+                .addDeletes(positions(table, twice, 0))
+                .commit();
+
+        assertThat(cluster.scan(name)).containsExactlyInAnyOrder(List.of("12", "late"), List.of("8", "twice"));
+    }
+
+    @Test
     void cleanupTakesCommittedDeleteFilesWithTheirChecksums() throws IOException {
         Table table = create(Map.of("tidemark.key", "id"));
         DeleteFile committed = keys(table, 1, 1);

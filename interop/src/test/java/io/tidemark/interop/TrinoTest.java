@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.IndexDefinition;
+import io.tidemark.client.NewTable;
 import io.tidemark.client.Table;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.ColumnDefinition;
@@ -362,6 +363,29 @@ class TrinoTest {
 
         trino.sql("INSERT INTO upserts.default.keyed VALUES (1, 'new')");
         assertThat(cluster.scan("keyed")).containsExactly(List.of("1", "new"));
+    }
+
+    @Test
+    void underLatestByAnInsertKeepsEachKeysNewestEventAndChangesOfRowsNameWhatToUse() {
+        cluster.client.createTable(new NewTable(
+                        "latest",
+                        List.of(new ColumnDefinition("id", "int", false), new ColumnDefinition("at", "int", false)),
+                        List.of("id"))
+                .withLatestBy("at"));
+        trino.sql("INSERT INTO upserts.default.latest VALUES (1, 5), (1, 9), (1, 7), (2, 1)");
+        trino.sql("INSERT INTO upserts.default.latest VALUES (1, 8), (2, 2)");
+
+        assertThat(trino.sql("SELECT id, at FROM own.default.latest").rows())
+                .containsExactlyInAnyOrder(List.of("1", "9"), List.of("2", "2"));
+        for (String change : List.of(
+                "UPDATE %s SET at = 10 WHERE id = 1",
+                "DELETE FROM %s WHERE id = 1",
+                "DELETE FROM %s",
+                "MERGE INTO %s t USING (VALUES 1) s(id) ON t.id = s.id WHEN MATCHED THEN UPDATE SET at = 10")) {
+            assertThatThrownBy(() -> trino.sql(change.formatted("own.default.latest")))
+                    .as(change)
+                    .hasMessageContainingAll("UPDATE, DELETE, MERGE", "tidemark write --update", "tidemark delete");
+        }
     }
 
     @Test

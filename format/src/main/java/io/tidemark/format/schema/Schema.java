@@ -1,6 +1,7 @@
 package io.tidemark.format.schema;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Since;
 import java.util.HashSet;
@@ -19,7 +20,7 @@ public record Schema(
         List<Integer> key,
         int reservedIds,
 
-        @Since(Schema.LEVEL_OF_LATEST_BY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        @Since(Schema.LEVEL_OF_LATEST_BY) @JsonProperty("latestBy") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         int latestBy) {
     public static final int LEVEL_OF_LATEST_BY = 6;
 

@@ -577,11 +577,8 @@ public final class Oracle implements StoreWatcher {
                 .filter(cargo ->
                         cargo.kind() != Cargo.Kind.UPDATES && !cargo.rows().isEmpty())
                 .count();
-        world.reachIf(
-                commit.staged() == null && commit.parts().size() > others, RarePath.COMMIT /*RarePath.UPDATE_MERGED*/);
-        world.reachIf(
-                commit.staged() == null && commit.parts().size() > others + 1,
-                RarePath.COMMIT /*RarePath.UPDATE_MERGED_AGAIN*/);
+        world.reachIf(commit.staged() == null && commit.parts().size() > others, RarePath.UPDATE_MERGED);
+        world.reachIf(commit.staged() == null && commit.parts().size() > others + 1, RarePath.UPDATE_MERGED_AGAIN);
     }
 
     private Set<String> neededAt(long instant) {

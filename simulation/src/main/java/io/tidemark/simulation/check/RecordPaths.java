@@ -19,10 +19,12 @@ import io.tidemark.timeline.change.IndexFailed;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.IndexReadied;
 import io.tidemark.timeline.change.IndexesPlanned;
+import io.tidemark.timeline.change.MarkersMerged;
 import io.tidemark.timeline.change.MergeAdvanced;
 import io.tidemark.timeline.change.PieceReplaced;
 import io.tidemark.timeline.change.PieceSorted;
 import io.tidemark.timeline.change.RangeMerged;
+import io.tidemark.timeline.change.RankedWrites;
 import io.tidemark.timeline.change.RequestsStored;
 import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.change.RunRepaired;
@@ -32,6 +34,7 @@ import io.tidemark.timeline.change.SegmentReset;
 import io.tidemark.timeline.change.TableDropped;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.MarkerRun;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
@@ -131,6 +134,7 @@ final class RecordPaths {
                                     .anyMatch(index -> index.coverage().debt().contains(file)),
                             RarePath.DEBT_EXPIRED);
                 });
+            case MarkersMerged _ -> world.reach(RarePath.MARKERS_MERGED);
             case RequestsStored _ -> world.reach(RarePath.REQUESTS_STORED);
             case TableDropped _ -> world.reach(RarePath.TABLE_DROPPED);
             default -> {}
@@ -140,6 +144,12 @@ final class RecordPaths {
     private void noteCommit(Committed commit, TableState after) {
         world.reach(RarePath.COMMIT);
         world.reachIf(commit.firstImport(), RarePath.FIRST_IMPORT);
+        if (commit.ranked() instanceof RankedWrites ranked) {
+            world.reachIf(!ranked.ignored().isEmpty(), RarePath.LATE_WRITE_IGNORED);
+            world.reachIf(
+                    ranked.markers() instanceof MarkerRun run && run.location() != null,
+                    RarePath.MARKERS_STORED_BY_A_COMMIT);
+        }
         for (Part part : commit.parts()) {
             for (Index index : after.indexes().values()) {
                 if (!part.entries().containsKey(index.id()) && part.data() != null && index.maintained()) {

@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -185,12 +186,11 @@ class MergedWritesTest {
 
     @Test
     void aRepairTakesNoLateRowForProofThatANewerOneIsDead() {
-        Story.tell(RANKED, story -> {
+        Story.tell(1, RANKED, Retention.DEFAULT, Settings.DEFAULT.with(Map.of("file_rows", "40")), story -> {
             List<Cargo> files = List.of(
-                    story.client.writeFile(RANKED, List.of(row(1, 9L, "newest", null), row(2, 1L, "deleted", null))),
-                    story.client.writeFile(RANKED, List.of(row(1, 4L, "late", null), row(3, 1L, "other", null))));
+                    fileWith(story, 100, row(1, 9L, "newest", null)), fileWith(story, 200, row(1, 4L, "late", null)));
             long first = story.client.commit(story.client.newRequest(files, false));
-            story.delete(2);
+            story.delete(100);
             story.client.execute(new Compact(false));
             String vector = Objects.requireNonNull(story.state()
                             .files()
@@ -205,6 +205,16 @@ class MergedWritesTest {
             assertThatThrownBy(() -> story.client.execute(new Repair(List.of(), false, false)))
                     .hasMessageContaining(vector);
         });
+    }
+
+    /** Too large and too whole for compaction. */
+    private static Cargo fileWith(Story story, int firstOther, Object[] row) {
+        return story.client.writeFile(
+                RANKED,
+                Stream.concat(
+                                Stream.<Object[]>of(row),
+                                IntStream.range(firstOther, firstOther + 30).mapToObj(id -> row(id, 1L, "other", null)))
+                        .toList());
     }
 
     private static boolean storesMergedRows(Call call) {
