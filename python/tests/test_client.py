@@ -74,7 +74,7 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(table.info()["latest_by"], "at")
         index.wait()
         self.assertEqual(
-            index.lookup(one_of(["a", "b"])).rows(), [{"id": "a", "at": 6, "status": "out", "depot": "LHR"}]
+            index.lookup(one_of(["a", "b"])).rows, [{"id": "a", "at": 6, "status": "out", "depot": "LHR"}]
         )
 
     def connect(self, **options):
