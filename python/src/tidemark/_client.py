@@ -38,8 +38,8 @@ class Table:
     def write(self, rows: object, *, update: bool = False, request_id: str | None = None) -> int:
         """Commits an Arrow table, a data frame or a dict of columns, and returns the instant.
 
-        With `update` it sets only those columns, and each key keeps its other values. After `unavailable` the outcome is unknown,
-        and only a call with the same `request_id` is sure not to commit twice.
+        With `update` it sets only those columns, and each key keeps its other values.
+        After `unavailable` the outcome is unknown, and a repeat needs the same `request_id`.
         """
         return commit(self._servers, self._path, "updates" if update else "rows", rows, request_id)
 
@@ -124,7 +124,7 @@ class Client:
         retain_seconds: int | None = None,
         request_seconds: int | None = None,
     ) -> Table:
-        """`columns` has each one's type. Of a key's rows the one with the greatest value of `latest_by` is live, or else the last."""
+        """`columns` has each one's type. With `latest_by`, a key's row with the greatest value there is live."""
         options = {"latest_by": latest_by, "retain_seconds": retain_seconds, "request_seconds": request_seconds}
         body = {
             "name": name,

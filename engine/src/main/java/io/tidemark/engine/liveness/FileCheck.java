@@ -196,8 +196,10 @@ public final class FileCheck {
     }
 
     DeletionVector vector() {
-        DeletionVector all = folded.union(found());
-        return ignored.count() == 0 ? all : all.union(ignored.deletedAt(file.addedAt()));
+        if (ignored.count() > 0) {
+            return folded.union(found()).union(ignored.deletedAt(file.addedAt()));
+        }
+        return folded.union(found());
     }
 
     void offerToDoubts(int position, byte[] bytes, int start, int end) {
