@@ -72,7 +72,7 @@ public final class NamedObjects {
         Stream<String> digests = Stream.concat(
                         state.ledger().everyRun().stream().map(ReceiptRun::location),
                         state.tail().ranks().locations())
-                .flatMap(location -> Stream.of(location, Twins.of(location)));
+                .flatMap(run -> Stream.of(run, Twins.of(run)));
         return Stream.concat(
                 Stream.concat(
                         state.files()
