@@ -187,9 +187,14 @@ public record NodeContext(
 
     /** For one import or commit of files. */
     public NodeContext during(TakeIn takeIn) {
+        return through(takeIn);
+    }
+
+    /** The same node, reading through a wrapper of its store. */
+    public NodeContext through(ObjectStore wrapper) {
         return new NodeContext(
                 scheduler,
-                takeIn,
+                wrapper,
                 cache,
                 transport,
                 metrics,

@@ -41,11 +41,13 @@ import java.util.UUID;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
@@ -119,6 +121,33 @@ class FollowedLookupBudgetTest {
                             .snapshots()
                             .lastKey())
                     .isLessThanOrEqualTo(recorded);
+        });
+    }
+
+    @Test
+    void aRewriteCostsNoSecondReadOfTheDeletesThatStandAgainstIt() {
+        onAFollowedTable(Turns.StoreKind.AWS, () -> {
+            Snapshot begun = source.currentSnapshot();
+            DataFile first = source.newScan().planFiles().iterator().next().file();
+            upsert(1, 1000, "second", 0);
+            assertThat(lookUp("by_id", 1L, Duration.ZERO)).containsExactly(List.of(1L, "second"));
+            ParquetSource output = write(COLUMNS, 0, 1000, id -> new Object[] {id, "first", new byte[0]});
+            source.newRewrite()
+                    .validateFromSnapshot(begun.snapshotId())
+                    .dataSequenceNumber(begun.sequenceNumber())
+                    .deleteFile(first)
+                    .addFile(entryOf(output))
+                    .commit();
+            publishManifests();
+
+            Turns.Count count = turns.count(
+                    () -> assertThat(lookUp("by_id", 1L, Duration.ZERO)).containsExactly(List.of(1L, "second")));
+
+            assertThat(count.assertAtMost(1 + 4).requests())
+                    .filteredOn(request -> request.sender().equals("server-1")
+                            && request.subject().endsWith(".parquet"))
+                    .extracting(Turns.Request::subject)
+                    .containsOnly(output.location());
         });
     }
 
@@ -227,11 +256,7 @@ class FollowedLookupBudgetTest {
         });
         ParquetSource keys = write(COLUMNS.subList(0, 1), firstId, rows, id -> new Object[] {id});
         source.newRowDelta()
-                .addRows(DataFiles.builder(PartitionSpec.unpartitioned())
-                        .withPath(data.location())
-                        .withFileSizeInBytes(data.size())
-                        .withRecordCount(rows)
-                        .build())
+                .addRows(entryOf(data))
                 .addDeletes(FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned())
                         .ofEqualityDeletes(1)
                         .withPath(keys.location())
@@ -239,6 +264,18 @@ class FollowedLookupBudgetTest {
                         .withRecordCount(rows)
                         .build())
                 .commit();
+        publishManifests();
+    }
+
+    private static DataFile entryOf(ParquetSource data) {
+        return DataFiles.builder(PartitionSpec.unpartitioned())
+                .withPath(data.location())
+                .withFileSizeInBytes(data.size())
+                .withRecordCount(data.rows())
+                .build();
+    }
+
+    private void publishManifests() {
         Stream.concat(
                         Stream.of(source.currentSnapshot().manifestListLocation()),
                         source.currentSnapshot().allManifests(source.io()).stream()

@@ -43,6 +43,13 @@ final class Continuity {
         return Optional.of(turns).filter(_ -> turns.stream().allMatch(turn -> hasTodaysColumns(turn.snapshot(), head)));
     }
 
+    /** The first of those turns, as far as reads can name them. A head from before the table's position has none. */
+    static List<Turn> nameable(TableState state, SourceHead head) {
+        return pending(state, head).orElse(List.of()).stream()
+                .takeWhile(turn -> turn.distance() > 0)
+                .toList();
+    }
+
     /** What changed says nothing of files that have moved, or that are now read by other rules. */
     static boolean isStale(SourceSnapshot position, SourceHead head) {
         return position.id() != SourceSnapshot.NO_ID

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -19,7 +20,8 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param footers of the added data files
  * @param keySets of the equality deletes that the step {@linkplain EqualityDeletes#toRecord records}
- * @param positions what each file of position deletes holds, by the name of the data file, whether it is added, removed or standing.
+ * @param positions what each file of position deletes holds, by the name of the data file, whether it is added, removed or standing, unless
+ *     it goes with its one data file.
  *     Both go by the whole entry, since two data files may have the very same inline vector.
  */
 record Evidence(
@@ -46,6 +48,12 @@ record Evidence(
             store.accept(location, all.array());
             return places;
         }
+    }
+
+    /** Without those that only get another deletion vector. */
+    Stream<ParquetSource> newFiles() {
+        return Difference.minus(difference.added(), difference.removed(), SourceFile::location).stream()
+                .flatMap(file -> Stream.ofNullable(footers.get(file.key())));
     }
 
     long heapBytes() {

@@ -13,12 +13,15 @@ import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.tail.KeySetBuilder;
+import io.tidemark.store.wrapper.DoubledStore;
 import io.tidemark.timeline.state.SourceSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -30,6 +33,9 @@ import org.roaringbitmap.RoaringBitmap;
  */
 record EvidenceReader(NodeContext node, String layout, Schema schema) {
     private static final int MOST_ENTRIES = 20_000;
+    /** Enough for the rewrite of a few dozen files. */
+    private static final int HURRIED_READS = 48;
+
     /** A key set that is being made, with its copy. */
     private static final long BYTES_PER_DELETED_KEY = 128;
     /** So many of the largest steps can be read at once. */
@@ -45,10 +51,21 @@ record EvidenceReader(NodeContext node, String layout, Schema schema) {
 
     private record Key(Step origin, long fromId, long toId, String layout, Schema schema) implements CacheKey {}
 
+    /** A path that is used again comes with another sequence number. */
+    private record Entry(SourceFile listed) implements Origin {}
+
+    private record KeysKey(Entry origin, String layout) implements CacheKey {}
+
     private static final class TooLarge extends RuntimeException {
         TooLarge() {
             super(null, null, false, false);
         }
+    }
+
+    /** For one step that a fresh read waits for. That is the slowest of several requests, in each of three turns. */
+    EvidenceReader hurried() {
+        return new EvidenceReader(
+                node.through(DoubledStore.ifDistant(node.store(), node.scheduler(), HURRIED_READS)), layout, schema);
     }
 
     /** Empty if the source cannot tell what changed, or if that is too much for one node's memory. */
@@ -62,10 +79,18 @@ record EvidenceReader(NodeContext node, String layout, Schema schema) {
     }
 
     private Optional<Evidence> readIfItFits(Difference difference) {
+        Set<String> gone = difference.removed().stream()
+                .filter(SourceFile::holdsRows)
+                .map(file -> file.provenance().nameOf(file.location()))
+                .collect(Collectors.toSet());
+        // A rewrite removes each file with its deletes, which then concern no row.
+        List<SourceFile> removed = difference.removed().stream()
+                .filter(file -> difference.byName() || !gone.contains(file.referenced()))
+                .toList();
         List<SourceFile> files = Stream.of(
                         difference.added().stream().filter(SourceFile::holdsRows),
                         EqualityDeletes.toRecord(difference, readerOn(node)).stream(),
-                        Stream.of(difference.added(), difference.removed(), difference.standing())
+                        Stream.of(difference.added(), removed, difference.standing())
                                 .flatMap(List::stream)
                                 .filter(SourceFile::deletesByPosition))
                 .flatMap(some -> some)
@@ -131,9 +156,22 @@ record EvidenceReader(NodeContext node, String layout, Schema schema) {
                 spend(Evidence.bytesOf(byName));
                 positions.put(file, byName);
             } else {
-                keySets.put(file, keysOf(file));
+                keySets.put(file, sharedKeysOf(file));
             }
             return file;
+        }
+
+        /** The deletes that stand against a rewrite's output are those of the commits just before. */
+        private Evidence.KeySet sharedKeysOf(SourceFile file) {
+            KeysKey key = new KeysKey(new Entry(file), layout);
+            if (node.cache().ifPresent(key) instanceof Evidence.KeySet known) {
+                spend(2L * known.bytes().length);
+                // Each set of a record has a place of its own.
+                return new Evidence.KeySet(known.columns(), known.bytes().clone(), known.count(), known.digested());
+            }
+            Evidence.KeySet keys = keysOf(file);
+            node.cache().put(key, keys, (long) layout.length() + keys.bytes().length);
+            return keys;
         }
 
         private Evidence.KeySet keysOf(SourceFile file) {

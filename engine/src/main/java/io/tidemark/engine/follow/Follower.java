@@ -86,14 +86,14 @@ public final class Follower {
     private final SourceChecks checks;
     private final ReusedNames reusedNames;
     private final OutdatedSnapshots outdated;
-    private final GivenNames names = new GivenNames();
+    private final ReadsAhead reads;
     private final FileRoom room;
     private final Rhythm rhythm;
     private final BooleanSupplier hasName;
     private final AtomicBoolean started = new AtomicBoolean();
     private volatile @Nullable FollowingBegun beginning;
     private @Nullable CompletableFuture<List<TableState>> rivalsAhead;
-    private volatile @Nullable Mirror mirror;
+    private @Nullable Mirror mirrorIfMade;
     private @Nullable Stuck stuck;
 
     /** The runs that callers of {@link #goOnCatchingUp} will come back for, the oldest first. */
@@ -127,6 +127,7 @@ public final class Follower {
         this.reusedNames = new ReusedNames(term);
         this.outdated = new OutdatedSnapshots(term);
         this.term = term;
+        this.reads = new ReadsAhead(term, head -> mirror().readAhead(head));
         this.runs = new SharedRuns<>(term.scheduler(), this::run);
         this.checks = new SourceChecks(term, this::mend);
         this.caughtUpNanos = term.scheduler().nanoTime();
@@ -383,7 +384,7 @@ public final class Follower {
 
     /** See {@link GivenNames#giveToARead}. */
     public boolean giveNames(Map<Long, String> wanted) {
-        return names.giveToARead(term.state(), wanted);
+        return reads.giveNames(wanted);
     }
 
     /** Returns once all that the follower had begun has been recorded or has failed. */
@@ -453,9 +454,12 @@ public final class Follower {
 
     private SourceHead followAndReport() {
         long startNanos = term.scheduler().nanoTime();
+        Optional<SourceHead> earlier = reads.keptHead();
         Supplier<SourceHead> firstLook = term.state().following() == null ? begin() : this::look;
         try {
-            SourceHead head = reachCurrent(firstLook.get());
+            SourceHead found = firstLook.get();
+            earlier.ifPresent(kept -> mirror().keepNames(kept, found));
+            SourceHead head = reachCurrent(found);
             report(null);
             caughtUpNanos = startNanos;
             checks.startIfDue(head);
@@ -547,16 +551,21 @@ public final class Follower {
         }
     }
 
-    /** Returns the head as the table now sees it. */
-    private SourceHead reach(SourceHead found) {
-        if (mirror == null) {
-            mirror = new Mirror(
+    private synchronized Mirror mirror() {
+        if (mirrorIfMade == null) {
+            mirrorIfMade = new Mirror(
                     term,
                     room,
                     outdated,
-                    names,
+                    reads,
                     () -> progressNanos = term.scheduler().nanoTime());
         }
+        return mirrorIfMade;
+    }
+
+    /** Returns the head as the table now sees it. */
+    private SourceHead reach(SourceHead found) {
+        Mirror mirror = mirror();
         SourceHead head = withExactPaths(mirror, found);
         Following.Notes notes = new Following.Notes(head.memory(), head.unreadable());
         // No read may find a column both left out and not noted.

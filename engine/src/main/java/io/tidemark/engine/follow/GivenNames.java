@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -35,6 +36,10 @@ final class GivenNames {
         return wanted.keySet().stream()
                         .allMatch(name -> owners.containsKey(name) || SnapshotInstants.mayAwaitItsSnapshot(state, name))
                 && give(wanted);
+    }
+
+    synchronized boolean hasAll(Set<Long> names) {
+        return owners.keySet().containsAll(names);
     }
 
     /** The same change, in which a snapshot whose name is another's passes all that reads may have named. */

@@ -51,13 +51,13 @@ final class Mirror {
     /** Whether the source's cleanup took every snapshot of the last try, up to the newest. */
     private boolean outrun;
 
-    Mirror(Term term, FileRoom room, OutdatedSnapshots outdated, GivenNames names, Runnable noteProgress) {
+    Mirror(Term term, FileRoom room, OutdatedSnapshots outdated, ReadsAhead reads, Runnable noteProgress) {
         this.outdated = outdated;
         this.term = term;
         this.workers = new Workers(term, noteProgress);
         this.passing = new PassingOver(term.node().store(), term.scheduler(), this::retention);
         Footers footers = new Footers(term, workers);
-        this.recorder = new Recorder(term, room, workers, footers, names, passing::confirm);
+        this.recorder = new Recorder(term, room, workers, footers, reads, passing::confirm);
         this.reconciler = new Reconciler(term, room, workers, footers, recorder, outdated);
     }
 
@@ -103,6 +103,33 @@ final class Mirror {
             if (followed == 0 && (fewerSteps == 0 || steps.size() == 1)) {
                 resume(head, pending, Doubts.NONE);
             }
+        }
+    }
+
+    /** Reads the evidence of the turns that reads can name. Any thread may call this. */
+    void readAhead(SourceHead head) {
+        TableState state = term.state();
+        recorder.readAhead(
+                head,
+                Objects.requireNonNull(Objects.requireNonNull(state.following()).position()),
+                Continuity.nameable(state, head));
+    }
+
+    /** Follows the turns that reads may have named by an earlier head, if the present one no longer leads through them. */
+    void keepNames(SourceHead earlier, SourceHead head) {
+        List<Turn> named = Continuity.nameable(term.state(), earlier);
+        if (Continuity.nameable(term.state(), head).containsAll(named)) {
+            return;
+        }
+        try {
+            while (!named.isEmpty() && recorder.advancePlainly(earlier, named) > 0) {
+                named = Continuity.nameable(term.state(), earlier);
+            }
+        } catch (TidemarkException e) {
+            if (!mayLast(e)) {
+                throw e;
+            }
+            LOG.debug("The source has deleted a snapshot that a read may have named. {}", e.getMessage());
         }
     }
 

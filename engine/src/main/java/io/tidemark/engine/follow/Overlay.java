@@ -220,14 +220,10 @@ public final class Overlay {
 
         Step(PlainSteps.Recording recording) {
             this.change = recording.change();
-            this.bytes = BYTES_PER_FILE * (1 + added().size())
+            this.bytes = BYTES_PER_FILE * (1 + change.steps().getFirst().added().size())
                     + recording.objects().values().stream()
                             .mapToLong(object -> object.length)
                             .sum();
-        }
-
-        List<SnapshotsFollowed.Added> added() {
-            return change.steps().getFirst().added();
         }
     }
 
@@ -275,19 +271,19 @@ public final class Overlay {
         private List<Optional<Evidence>> read(List<Turn> next) {
             SourceSnapshot position = Objects.requireNonNull(
                     Objects.requireNonNull(state.following()).position());
-            return scheduler.map(
-                    IntStream.range(0, next.size()).boxed().toList(),
-                    STEPS_READ_AT_ONCE,
-                    i -> reader.read(
-                            i == 0 ? position : next.get(i - 1).snapshot(),
-                            next.get(i).snapshot()));
+            return scheduler.map(IntStream.range(0, next.size()).boxed().toList(), STEPS_READ_AT_ONCE, i -> {
+                Optional<Evidence> read = reader.hurried()
+                        .read(
+                                i == 0 ? position : next.get(i - 1).snapshot(),
+                                next.get(i).snapshot());
+                read.ifPresent(evidence -> evidence.newFiles().forEach(onNewFile));
+                return read;
+            });
         }
 
         private Optional<Step> stepOf(Turn turn, Key key, Evidence evidence) {
-            Optional<Step> step = PlainSteps.next(state, List.of(turn), List.of(evidence), rule, this)
+            return PlainSteps.next(state, List.of(turn), List.of(evidence), rule, this)
                     .flatMap(recording -> hold(key, recording));
-            step.ifPresent(made -> made.added().forEach(file -> onNewFile.accept(file.source())));
-            return step;
         }
 
         private void take(Step step) {

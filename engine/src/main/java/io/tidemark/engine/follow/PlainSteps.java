@@ -96,11 +96,18 @@ final class PlainSteps {
         Map<Long, DeletedRows> byFile = new TreeMap<>();
         for (Deletion deletion : deletions) {
             if (deletion.file().deletesByPosition()) {
-                Objects.requireNonNull(read.positions().get(deletion.file()))
-                        .forEach((name, rows) -> round.targetsOf(deletion, name, rule)
-                                .forEach(target -> byFile.computeIfAbsent(
-                                                target.file().id(), _ -> new DeletedRows())
-                                        .add(deletion, rows, target)));
+                Map<String, RoaringBitmap> byName = read.positions().get(deletion.file());
+                if (byName == null) {
+                    // The source may list its data file twice, and have removed one entry.
+                    String name = Objects.requireNonNull(deletion.file().referenced());
+                    if (round.targetsOf(deletion, name, rule).findAny().isPresent()) {
+                        return false;
+                    }
+                    continue;
+                }
+                byName.forEach((name, rows) -> round.targetsOf(deletion, name, rule)
+                        .forEach(target -> byFile.computeIfAbsent(target.file().id(), _ -> new DeletedRows())
+                                .add(deletion, rows, target)));
             }
         }
         Map<Long, RoaringBitmap> ofStep = new TreeMap<>();

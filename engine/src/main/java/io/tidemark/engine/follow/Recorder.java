@@ -41,7 +41,7 @@ final class Recorder {
     private final FileRoom room;
     private final Workers workers;
     private final Footers footers;
-    private final GivenNames names;
+    private final ReadsAhead reads;
     private final Runnable lastCheck;
     private final Level5 level5;
 
@@ -49,8 +49,8 @@ final class Recorder {
     private boolean expectsObjects;
 
     /** @param lastCheck runs just before each record, and may refuse it */
-    Recorder(Term term, FileRoom room, Workers workers, Footers footers, GivenNames names, Runnable lastCheck) {
-        this.names = names;
+    Recorder(Term term, FileRoom room, Workers workers, Footers footers, ReadsAhead reads, Runnable lastCheck) {
+        this.reads = reads;
         this.term = term;
         this.room = room;
         this.workers = workers;
@@ -94,7 +94,8 @@ final class Recorder {
         record(change);
     }
 
-    private int advancePlainly(SourceHead head, List<Turn> turns) {
+    /** Returns how many of the turns it has followed. */
+    int advancePlainly(SourceHead head, List<Turn> turns) {
         try (RoundPin pin = new RoundPin(term, expectsObjects)) {
             List<Evidence> evidence = evidenceOf(head, position(), turns);
             if (outgrowsHeap(evidence.stream().map(Evidence::difference).toList())
@@ -115,19 +116,20 @@ final class Recorder {
         EvidenceReader reader = new EvidenceReader(term.node(), head.layoutFor(term.state()), head.schema());
         long bytesLeft = term.scheduler().heap().sizeOf(HeapAccount.SOURCE_CHANGES) / RECORDS_IN_THE_ACCOUNT;
         List<Evidence> evidence = new ArrayList<>();
-        Deque<CompletableFuture<Optional<Evidence>>> reads = new ArrayDeque<>();
+        Deque<CompletableFuture<Optional<Evidence>>> begun = new ArrayDeque<>();
         // Later steps may be far larger, and are then left to the next record.
         AtomicLong spareBytes = new AtomicLong(2 * bytesLeft);
         long mostBytes = 0;
         while (evidence.size() < turns.size() && bytesLeft > 0) {
             // Large steps would not fit the heap side by side, so the first shows how large they are.
             long atOnce = evidence.isEmpty() ? STEPS_READ_AT_FIRST : Math.max(1, bytesLeft / Math.max(1, mostBytes));
-            for (int step = evidence.size() + reads.size(); step < turns.size() && reads.size() < atOnce; step++) {
+            for (int step = evidence.size() + begun.size(); step < turns.size() && begun.size() < atOnce; step++) {
                 SourceSnapshot before = step == 0 ? from : turns.get(step - 1).snapshot();
                 SourceSnapshot after = turns.get(step).snapshot();
                 boolean needed = step == 0;
-                reads.add(term.scheduler()
-                        .fork(() -> reader.read(before, after)
+                begun.add(term.scheduler()
+                        .fork(() -> (reads.areExpected() ? reader.hurried() : reader)
+                                .read(before, after)
                                 .filter(read -> spareBytes.addAndGet(-read.heapBytes()) >= 0 || needed)));
             }
             int next = evidence.size();
@@ -136,7 +138,7 @@ final class Recorder {
                             .read(
                                     next == 0 ? from : turns.get(next - 1).snapshot(),
                                     turns.get(next).snapshot());
-            if (!(unlessStalled(reads.remove(), again).orElse(null) instanceof Evidence read)) {
+            if (!(unlessStalled(begun.remove(), again).orElse(null) instanceof Evidence read)) {
                 break;
             }
             evidence.add(read);
@@ -216,7 +218,7 @@ final class Recorder {
 
     private void record(SnapshotsFollowed change) {
         lastCheck.run();
-        term.record(names.giveTo(change, term.state()));
+        term.record(reads.withNames(change));
         footers.clear();
         workers.noteProgress().run();
     }

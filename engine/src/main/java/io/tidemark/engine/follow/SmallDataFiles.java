@@ -1,6 +1,7 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.engine.source.SourceFile;
+import io.tidemark.format.parquet.footer.Trailer;
 import io.tidemark.format.parquet.identity.BlockSums;
 import io.tidemark.store.ObjectEnd;
 import io.tidemark.store.ObjectStore;
@@ -10,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** A {@link TakeIn} reads a few small files whole. Here the request for such a file's footer brings all of it. */
+/** A {@link TakeIn} reads a few small files whole. Here the request for such a file's footer brings all of it, and that for a larger one's is generous enough for a wide table. */
 final class SmallDataFiles extends ForwardingStore {
+    private static final int MOST_FILES_WITH_LONG_ENDS = 32;
+
     private final Map<String, Integer> sizes = new HashMap<>();
 
     SmallDataFiles(ObjectStore store, List<SourceFile> files) {
@@ -21,6 +24,8 @@ final class SmallDataFiles extends ForwardingStore {
             if (file.holdsRows() && file.size() > 0 && file.size() <= left) {
                 sizes.put(file.location(), (int) file.size());
                 left -= file.size();
+            } else if (file.holdsRows() && sizes.size() < MOST_FILES_WITH_LONG_ENDS) {
+                sizes.put(file.location(), Trailer.MOST_FIRST_READ_BYTES);
             }
         }
     }

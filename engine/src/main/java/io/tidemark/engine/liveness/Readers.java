@@ -60,6 +60,11 @@ public record Readers(
         return of(store, scheduler, cache.loadingAhead());
     }
 
+    /** The same cache, filled through a wrapper of the store. */
+    public Readers through(ObjectStore wrapper) {
+        return of(wrapper, scheduler, cache);
+    }
+
     /** The same readers and cache, which take that object from these bytes. */
     public Readers having(String location, byte[] bytes) {
         return of(

@@ -53,12 +53,15 @@ final class BusyIndexes {
         return demand.busyUntilNanos - now > 0;
     }
 
+    boolean wasAskedLately(long index) {
+        return byIndex.get(index) instanceof Demand demand
+                && scheduler.since(demand.askedNanos).compareTo(KEPT_FOR) < 0;
+    }
+
     /** Those that have had a lookup, however few. */
     List<Index> askedLately(TableState state) {
         return state.indexes().values().stream()
-                .filter(index -> index.ready()
-                        && byIndex.get(index.id()) instanceof Demand demand
-                        && scheduler.since(demand.askedNanos).compareTo(KEPT_FOR) < 0)
+                .filter(index -> index.ready() && wasAskedLately(index.id()))
                 .toList();
     }
 

@@ -12,11 +12,14 @@ import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.MemoryRun;
 import io.tidemark.format.schema.Column;
+import io.tidemark.store.wrapper.DoubledStore;
 import io.tidemark.timeline.state.DataFile;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Searches the files that no stored run covers. Every lookup needs them until a worker has indexed them, so each is read once,
@@ -26,6 +29,10 @@ record DebtRuns(Readers readers, IndexSpec index) {
     private static final int SHARE_OF_CACHE_FOR_ONE = 16;
     private static final int SHARE_OF_CACHE_FOR_ALL = 4;
     private static final int MOST_ROWS_IN_A_TURN = 1 << 16;
+    private static final int LEAST_ROWS_OF_A_STRETCH = 1 << 15;
+    private static final int MOST_STRETCHES = 4;
+    private static final int MOST_ROWS_TO_DIVIDE = 1 << 19;
+    private static final int HURRIED_READS = 8;
     private static final int LIKELY_BYTES_PER_ENTRY = 8;
     private static final int LIKELY_BYTES_PER_COVERING_ENTRY = 48;
 
@@ -88,6 +95,18 @@ record DebtRuns(Readers readers, IndexSpec index) {
         var unused = runOf(file);
     }
 
+    /** Begins that for a lookup which is about to wait for it. */
+    void expect(ParquetSource file) {
+        if (mayKeep(file) && !readers.cache().hasOrLoads(keyOf(file))) {
+            Readers hurried =
+                    readers.through(DoubledStore.ifDistant(readers.store(), readers.scheduler(), HURRIED_READS));
+            readers.cache()
+                    .startIfRoom(
+                            FileEntries.bytesToLoad(file),
+                            () -> NewsLoader.attempt(() -> new DebtRuns(hurried, index).prepare(file)));
+        }
+    }
+
     private static KeyVisitor within(KeyRanges ranges, KeyVisitor visitor) {
         return (position, bytes, start, end) -> {
             if (ranges.contains(bytes, start, end)) {
@@ -114,13 +133,42 @@ record DebtRuns(Readers readers, IndexSpec index) {
         return readers.cache().budgetBytes() / SHARE_OF_CACHE_FOR_ONE;
     }
 
+    /** Every lookup waits for a source's compacted file, so one of middling size is divided. Each stretch may read the same chunks. */
     private Optional<MemoryRun> make(ParquetSource file) {
-        MemoryRun.Builder run = new MemoryRun.Builder(index.layout(), file.location());
+        int stretches = file.rows() > MOST_ROWS_TO_DIVIDE
+                ? 1
+                : Math.clamp(file.rows() / LEAST_ROWS_OF_A_STRETCH, 1, MOST_STRETCHES);
+        int rowsOfOne = Math.ceilDiv(file.rows(), stretches);
+        AtomicLong bytes = new AtomicLong();
+        try {
+            return Optional.of(MemoryRun.joining(readers.scheduler()
+                    .map(
+                            IntStream.range(0, stretches).boxed().toList(),
+                            stretches,
+                            i -> make(
+                                    file,
+                                    i * rowsOfOne,
+                                    i == stretches - 1 ? Integer.MAX_VALUE : (i + 1) * rowsOfOne,
+                                    bytes))));
+        } catch (TooManyToKeep _) {
+            return Optional.empty();
+        } catch (DamagedObjectException damage) {
+            if (UnreadableValues.mayExplain(damage)) {
+                return Optional.empty();
+            }
+            throw damage;
+        }
+    }
+
+    /** @param allBytes of the file's stretches so far */
+    private MemoryRun make(ParquetSource file, int from, int to, AtomicLong allBytes) {
+        MemoryRun.Builder run = new MemoryRun.Builder(index.layout(), file.location(), from);
         try (ReadRoom memory = ReadRoom.holding(readers.scheduler().heap(), 0)) {
             Runnable reading = () -> new FileEntries(readers, index.terms(), index.carried())
-                    .scan(file, UnaryOperator.identity(), (batch, _) -> {
+                    .scan(file, from, to, UnaryOperator.identity(), (batch, _) -> {
+                        long before = run.sortedBytes();
                         run.add(batch);
-                        if (run.sortedBytes() > roomForOne()) {
+                        if (allBytes.addAndGet(run.sortedBytes() - before) > roomForOne()) {
                             throw new TooManyToKeep();
                         }
                         memory.take(Math.max(0, run.sortedBytes() + run.unsortedBytes() - memory.ownBytes()));
@@ -130,14 +178,7 @@ record DebtRuns(Readers readers, IndexSpec index) {
             } else {
                 reading.run();
             }
-            return Optional.of(run.finish());
-        } catch (TooManyToKeep _) {
-            return Optional.empty();
-        } catch (DamagedObjectException damage) {
-            if (UnreadableValues.mayExplain(damage)) {
-                return Optional.empty();
-            }
-            throw damage;
+            return run.finish();
         }
     }
 

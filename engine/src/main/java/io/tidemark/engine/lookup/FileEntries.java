@@ -129,6 +129,11 @@ record FileEntries(Readers readers, IndexTerms terms, List<Column> carried) {
 
     /** Gives each batch with its first row. If memory is short, it gives back all that it holds, waits, and goes on from that row. */
     void scan(ParquetSource file, UnaryOperator<KeyScan> options, ObjIntConsumer<KeyBatch> use) {
+        scan(file, 0, Integer.MAX_VALUE, options, use);
+    }
+
+    /** The same for the rows from one position up to another. */
+    void scan(ParquetSource file, int from, int to, UnaryOperator<KeyScan> options, ObjIntConsumer<KeyBatch> use) {
         Scheduler scheduler = readers.scheduler();
         long startNanos = scheduler.nanoTime();
         // A scan that needs more than the account has would wait for ever. With this much it runs alone.
@@ -137,12 +142,12 @@ record FileEntries(Readers readers, IndexTerms terms, List<Column> carried) {
         ParquetFiles parquet = file.digest() != null && file.size() <= BlockSums.SMALL_FILE_BYTES
                 ? readers.parquet().through(TakeIn.of(readers.store()))
                 : readers.parquet();
-        int[] rowsDone = {0};
+        int[] rowsDone = {from};
         while (true) {
             try (ReadRoom room = ReadRoom.frugalIn(scheduler.heap())) {
                 options.apply(terms.scan(parquet.open(file), carried))
                         .countedIn(bytes -> room.take(Math.min(bytes, mostBytes - room.ownBytes())))
-                        .run(rowsDone[0], Integer.MAX_VALUE, batch -> {
+                        .run(rowsDone[0], to, batch -> {
                             use.accept(batch, rowsDone[0]);
                             rowsDone[0] += batch.rows();
                         });

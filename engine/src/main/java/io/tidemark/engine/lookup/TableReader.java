@@ -226,12 +226,7 @@ public final class TableReader {
 
     /** Begins to make a new file's runs, for the indexes that have been asked lately. */
     public void expectDebt(ParquetSource file) {
-        for (Index index : busy.askedLately(source.known())) {
-            readers.cache()
-                    .startIfRoom(
-                            FileEntries.bytesToLoad(file),
-                            () -> NewsLoader.attempt(() -> new DebtRuns(readers, index.spec()).prepare(file)));
-        }
+        busy.askedLately(source.known()).forEach(index -> new DebtRuns(readers, index.spec()).expect(file));
     }
 
     public NodeContext context() {
@@ -305,6 +300,10 @@ public final class TableReader {
     }
 
     private void noteDemand(TableState state, Question question) {
+        if (!busy.wasAskedLately(question.index().id())
+                && !context.store().distance().near()) {
+            new ColdStart(readers, state, state.index(question.index().id())).begin();
+        }
         if (busy.note(question.index().id(), question.ranges().ranges().size())
                 && !context.store().distance().near()) {
             parts.keepRunning();

@@ -30,11 +30,20 @@ public final class MemoryRun {
         return new Run(new long[] {fileId}, new int[] {rows}, List.of());
     }
 
+    /** @param stretches of one file, in order and with no gap */
+    public static MemoryRun joining(List<MemoryRun> stretches) {
+        MemoryRun last = stretches.get(stretches.size() - 1);
+        return new MemoryRun(
+                last.layout,
+                stretches.stream().flatMap(run -> run.shards.stream()).toList(),
+                last.rows);
+    }
+
     public long heapBytes() {
         return shards.stream().mapToLong(ShardReader::memoryBytes).sum();
     }
 
-    /** Takes a file's entries in row order. */
+    /** Takes the entries of a file, or of a stretch of it, in row order. */
     public static final class Builder {
         private final Layout layout;
         private final String location;
@@ -45,7 +54,8 @@ public final class MemoryRun {
         private int rows;
 
         /** @param location of the file, for errors */
-        public Builder(Layout layout, String location) {
+        public Builder(Layout layout, String location, int firstRow) {
+            this.rows = firstRow;
             this.layout = layout;
             this.location = location;
         }

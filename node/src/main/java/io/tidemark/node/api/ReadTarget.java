@@ -123,7 +123,7 @@ final class ReadTarget {
 
     private boolean stands(long instant, boolean latest, @Nullable List<String> columns, @Nullable String index) {
         SourceView source = server.source(table());
-        if (!source.followed()) {
+        if (!source.wasFollowedWhenRead()) {
             return true;
         }
         if (latest && source.hasNewerColumnsThan(instant)) {

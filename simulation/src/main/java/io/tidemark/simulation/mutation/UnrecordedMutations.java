@@ -43,6 +43,12 @@ final class UnrecordedMutations {
                             new Edit("GivenNames", "given ? step : step.after(SnapshotInstants.ANEW)", "step"))
                     .shownBy(RESTORED),
             new Mutation(
+                            "name-past-expiry",
+                            "The follower takes the steps that reads have named, though the source has expired them",
+                            "Go by its present head alone",
+                            new Edit("Follower", "earlier.ifPresent(kept -> mirror().keepNames(kept, found));", ""))
+                    .shownBy("UnrecordedSnapshotsTest#oneKeepsItsInstantAndPagesIfTheSourceExpires*"),
+            new Mutation(
                             "name-by-worker",
                             "A step that a worker takes keeps its name",
                             "Record it beyond all names",

@@ -7,9 +7,11 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.cluster.server.SourceView;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.CreateIndex;
+import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.lookup.Condition;
@@ -169,6 +171,40 @@ class UnrecordedSnapshotsTest {
             assertThat(idsIn(later)).containsExactly("a", "b", "c", "later");
             assertThat(later.instant()).isGreaterThan(named);
             assertExpired(named);
+        });
+    }
+
+    @Test
+    void oneKeepsItsInstantAndPagesIfTheSourceExpiresThoseBeforeIt() {
+        tell(() -> {
+            turns.user().sleep(BLIND_FOR.multipliedBy(5));
+            read(reader, FRESH);
+            append("d");
+            append("e");
+            Reply page = read(reader, FRESH.withLimit(3));
+            turns.user().sleep(Duration.ofMillis(500));
+            assertThat(state().instant()).isLessThan(page.instant());
+
+            source.expireAllBut(1);
+            awaitFollower();
+
+            assertThat(idsIn(read(sequencer, FRESH.withAfter(page.nextPage().orElseThrow()))))
+                    .containsExactly("d", "e");
+        });
+    }
+
+    @Test
+    void aReadWhoseTableIsDroppedMeanwhileIsNotTakenForOneOfAnOwnTable() {
+        tell(() -> {
+            SourceView view =
+                    turns.on(sequencer.context(), () -> sequencer.server().source("t"));
+            long instant = state().instant();
+
+            turns.on(sequencer.context(), () -> sequencer.server().execute("t", new DropTable(false)));
+            turns.user().sleep(Duration.ofMinutes(5));
+
+            assertThatThrownBy(() -> turns.on(sequencer.context(), () -> view.snapshotAt(instant)))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
         });
     }
 

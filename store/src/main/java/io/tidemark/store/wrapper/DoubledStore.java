@@ -11,29 +11,40 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The store as one commit sees it: its first few small reads go out twice at once, and the first answer counts. A commit
- * waits for the slowest of them, and they cost a twelfth of a put each.
+ * The store as one piece of urgent work sees it, such as a commit: its first few small reads go out twice at once, and the first answer
+ * counts. The work waits for the slowest of them, and they cost a twelfth of a put each.
  */
 public final class DoubledStore extends RepeatingStore {
 
     /** Enough for a few parts or files. A large commit gains nothing from more. */
-    private static final int MOST_READS = 12;
+    private static final int READS_OF_A_COMMIT = 12;
 
-    private static final int MOST_BYTES_OF_A_RANGE = 64 << 10;
+    private static final int BYTES_OF_A_COMMITS_RANGE = 64 << 10;
 
+    private final int mostReads;
+    private final int mostBytesOfARange;
     private final AtomicInteger reads = new AtomicInteger();
 
-    private DoubledStore(ObjectStore inner, Scheduler scheduler) {
+    private DoubledStore(ObjectStore inner, Scheduler scheduler, int mostReads, int mostBytesOfARange) {
         super(inner, scheduler);
+        this.mostReads = mostReads;
+        this.mostBytesOfARange = mostBytesOfARange;
     }
 
     public static ObjectStore ifDistant(ObjectStore store, Scheduler scheduler) {
-        return store.distance().near() ? store : new DoubledStore(store, scheduler);
+        return store.distance().near()
+                ? store
+                : new DoubledStore(store, scheduler, READS_OF_A_COMMIT, BYTES_OF_A_COMMITS_RANGE);
+    }
+
+    /** For work that reads whole columns of small files. */
+    public static ObjectStore ifDistant(ObjectStore store, Scheduler scheduler, int mostReads) {
+        return store.distance().near() ? store : new DoubledStore(store, scheduler, mostReads, SMALL_READ_BYTES);
     }
 
     @Override
     public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
-        if (slice.length() > MOST_BYTES_OF_A_RANGE) {
+        if (slice.length() > mostBytesOfARange) {
             inner.read(slice, etag, target, targetOffset);
         } else {
             super.read(slice, etag, target, targetOffset);
@@ -42,7 +53,7 @@ public final class DoubledStore extends RepeatingStore {
 
     @Override
     <T> T repeated(String location, Supplier<T> request) {
-        if (reads.incrementAndGet() > MOST_READS) {
+        if (reads.incrementAndGet() > mostReads) {
             return request.get();
         }
         AtomicBoolean answered = new AtomicBoolean();

@@ -263,6 +263,16 @@ public final class SourceView {
                 != null;
     }
 
+    /** For a read that has just begun. Throws {@code not_found} if the table has been dropped since, and so no longer tells. */
+    public boolean wasFollowedWhenRead() {
+        boolean followed = followed();
+        TableState known = table.known();
+        if (!followed && known.header().dropped()) {
+            throw ErrorCode.NOT_FOUND.error("Table '" + known.name() + "' has been dropped");
+        }
+        return followed;
+    }
+
     /** After this, a read of the latest instant has every commit that the source acknowledged before the call. */
     public void catchUp() {
         if (followed()) {
@@ -399,7 +409,7 @@ public final class SourceView {
 
     /** The source's snapshot at an instant that has just been read. Empty while the source has none. */
     public Optional<Long> snapshotAt(long instant) {
-        if (!followed()) {
+        if (!wasFollowedWhenRead()) {
             return Optional.empty();
         }
         TableState state = stateWith(instant);
