@@ -78,7 +78,7 @@ case $part in
     ;;
   server) run_node server "$steady" "$@" ;;
   worker)
-    run_node worker "-XX:+UseParallelGC -XX:InitialRAMPercentage=60 -XX:MaxRAMPercentage=60 -XX:+AlwaysPreTouch -Xmn$((384 * $(nproc)))m -XX:FreqInlineSize=100 -XX:+UseTransparentHugePages" "$@"
+    run_node worker "-XX:+UseParallelGC -XX:InitialRAMPercentage=55 -XX:MaxRAMPercentage=55 -XX:+AlwaysPreTouch -Xmn$((128 * $(nproc)))m -XX:MetaspaceSize=128m -XX:FreqInlineSize=100 -XX:+UseTransparentHugePages" "$@"
     ;;
   small-workers)
     trap 'jobs -p | xargs -r kill' EXIT
