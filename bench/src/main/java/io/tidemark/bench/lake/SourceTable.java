@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -84,8 +85,8 @@ public final class SourceTable implements Destination, AutoCloseable {
     private final TableModel contents;
 
     private final Deque<SmallFile> smallFiles = new ArrayDeque<>();
-    private final Map<Long, Snapshot> snapshotsByInstant = new HashMap<>();
-    private final Map<Long, Long> instantsBySnapshot = new HashMap<>();
+    private final Map<Long, Snapshot> snapshotsByInstant = new ConcurrentHashMap<>();
+    private final Map<Long, Long> instantsBySnapshot = new ConcurrentHashMap<>();
     private volatile TableMetadata committed;
     private int compactions;
     private boolean onOneThread;
@@ -283,12 +284,21 @@ public final class SourceTable implements Destination, AutoCloseable {
         return snapshotsByInstant.size();
     }
 
-    private synchronized Snapshot snapshotAt(long instant) {
-        return Optional.ofNullable(snapshotsByInstant.get(instant)).orElseThrow();
+    private Snapshot snapshotAt(long instant) {
+        return noted(snapshotsByInstant, instant);
     }
 
-    private synchronized long instantOf(long snapshotId) {
-        return Optional.ofNullable(instantsBySnapshot.get(snapshotId)).orElseThrow();
+    private long instantOf(long snapshotId) {
+        return noted(instantsBySnapshot, snapshotId);
+    }
+
+    /** A reader waits for the writers' lock, which can take seconds, only for a commit that is not noted yet. */
+    private <V> V noted(Map<Long, V> notes, long key) {
+        return Optional.ofNullable(notes.get(key)).orElseGet(() -> {
+            synchronized (this) {
+                return Optional.ofNullable(notes.get(key)).orElseThrow();
+            }
+        });
     }
 
     private DataFile dataFile(DataFile file, long anySerial) {

@@ -289,7 +289,7 @@ public final class CustomerJob implements AutoCloseable {
         }
         Judge.Verdict answers = judgeAnswers(trial);
         show(Result.describe(answers, List.of()));
-        List<JsonNode> verified = verify ? scheduler.map(both, both.size(), trial::verify) : List.of();
+        List<JsonNode> verified = verify ? both.stream().map(trial::verify).toList() : List.of();
         Judge.Verdict verdict = trial.judge()
                 .verdict(
                         answers.liveRows(),
