@@ -78,7 +78,9 @@ case $part in
     ;;
   server) run_node server "$steady" "$@" ;;
   worker)
-    run_node worker "-XX:+UseParallelGC -XX:InitialRAMPercentage=55 -XX:MaxRAMPercentage=55 -XX:+AlwaysPreTouch -Xmn$((128 * $(nproc)))m -XX:MetaspaceSize=128m -XX:FreqInlineSize=100 -XX:+UseTransparentHugePages" "$@"
+    # An initial percentage is no minimum, so the collector would give memory back and touch it again.
+    heap=$(awk '/^MemTotal/ { print int($2 * 0.55 / 1024) }' /proc/meminfo)m
+    run_node worker "-XX:+UseParallelGC -Xms$heap -Xmx$heap -XX:+AlwaysPreTouch -Xmn$((128 * $(nproc)))m -XX:MetaspaceSize=128m -XX:FreqInlineSize=100 -XX:+UseTransparentHugePages" "$@"
     ;;
   small-workers)
     trap 'jobs -p | xargs -r kill' EXIT

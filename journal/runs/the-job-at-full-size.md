@@ -122,3 +122,50 @@ The rig changed first:
 - **The main store deals out the files' numbers,** so a slow host writes fewer, and takes a smaller part of the prefixes' limit.
 - **A row costs 2.3 µs to write, where it cost 3.7** on the same two cores. The writer no longer tries a dictionary for a column that has none in the template. Of 80 row groups, all were byte for byte the stock writer's.
 - **Answers are judged before `verify`.** The check of each commit asks for three columns, 32 at a time, where it fetched whole rows of 17 MB, eight at a time. Up to 2,000 more keys are judged, and two rare postcodes are read whole, since a page of 100 rows cannot show that one is missing.
+
+The table has the seed 31007, and took nine minutes to write. The stores wrote from 1,237 to 2,900 files each, and none ran out of memory. Every run below is a single one, on a fresh cluster over that same table.
+
+### Run 1, large writes to S3 only: 313 s
+
+This is main at f9102a81 with ec12bccb. Three workers and both servers ran async-profiler.
+
+| Phase | Seconds | Workers: computing, network, stolen, idle | What it waited for |
+| --- | --- | --- | --- |
+| Take-in and plan | 0 to 23 | 22%, 6%, 6%, 66% | Manifests on eight machines, then footers |
+| Sorting, the first 30% | 23 to 113 | 31%, 11%, 8%, 50% | One store's disk, which stalled from 25 to 100 s |
+| Sorting, the rest | 113 to 198 | 40%, 17%, 9%, 34% | Another store's disk, from 160 to 180 s |
+| Merging | 198 to 313 | 41%, 17%, 12%, 30% | Its first 5% took 30 s, and it read 200 GB from the stores |
+
+- **The CPU that is in no task is the collector's.** It had 26% of the workers' samples, most of it in full collections that moved 8 GB of arrays. Those were spare sort buffers, held by soft references. The compiler had most of another 10%.
+- **A pause made more work.** A keeper that paused for a collection was shunned for 30 s, so merges read its pieces from the stores.
+- **A store that did not answer failed whole tasks,** which read 135 GB again, and workers were set aside for it, for up to 40 s.
+- The stores read 8 MB ahead, which is more than a file. We set that to 256 KB afterwards.
+
+**All 4,678 answers were right.** But an open loop of ten whole rows and one page of a postcode a second was too much. It asks for over 350 MB/s, a server's link gave about 200, and the driver alone holds all recent files.
+Lookups piled up, took 11 s at the median, and filled one server's heap of 9.6 GB. 26 of them failed with "it has stopped answering". The later runs ask at a fifth of that rate.
+
+**`verify` had not ended after 5.5 minutes, and we stopped it.** Each of the two verifications compared the table with its source, and the background check began a third comparison. Each reads every key, since equality deletes reach every file.
+
+### Run 2, less collecting: 209 s
+
+This is 2714a113 with 9a2ff030. Spare buffers are held weakly, a paused keeper is shunned for 2 s, and a store's outage sets no worker aside. The heap is touched at the start, with a young generation of 512 MB. No store stalled, so the gain is partly luck.
+
+| Phase | Seconds | Workers: computing, network, stolen, idle | What it waited for |
+| --- | --- | --- | --- |
+| Take-in and plan | 0 to 22 | 23%, 6%, 7%, 65% | As before |
+| Sorting to 90% | 22 to 124 | 54%, 19%, 12%, 15% | The cores |
+| Its last tenth, and the merge's start | 124 to 150 | 24%, 8%, 10%, 58% | The last puts of pieces |
+| Merging | 150 to 200 | 51%, 23%, 16%, 11% | The cores. It read only 12 GB from the stores. |
+| Its last 5%, and closing | 200 to 209 | 6%, 5%, 6%, 83% | The last merges |
+
+| | Run 1 | Run 2 |
+| --- | ---: | ---: |
+| Core-seconds of the nodes | 23,200 | 18,556 |
+| Sorts, merges, footers | 9,296, 3,913, 464 | 8,568, 3,601, 479 |
+| Workers outside tasks | 8,934 | 5,498 |
+| Share of the table read, and requests a file | 0.77%, 7.2 | 0.67%, 6.2 |
+| All requests, and their price | 2.73 million, $1.75 | 1.93 million, $1.33 |
+| Locked steps, ms | 54, 106, 144 | 66, 64, 211 |
+| Answers judged, and wrong ones | 4,678, 0 | 3,744, 0 |
+
+**The source's commits say nothing of Tidemark.** Their p99 was 7.6 s in run 1 and 16 s in run 2, and longer after the job than during it. They never call the cluster. The 200 writers take turns in one process, behind Iceberg's own rewrites of manifests with 240,000 entries.
