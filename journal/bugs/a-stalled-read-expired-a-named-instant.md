@@ -14,6 +14,21 @@ So a worker's step now keeps its name. A stalled step goes to a worker again, an
 
 A restart skips to the clock, so the snapshots of a backlog are recorded beyond their names, and each keeps its former name. Reads then name the rest of the backlog anew. After a second restart a snapshot had two former names, and kept only the later one. It now keeps all that are within reach: `SnapshotInstantsTest.restartsInTheMiddleOfABacklog…`.
 
+## An expiry of the snapshots before
+
+A read named a snapshot, and the source then expired those before it and kept that one. The follower found a gap, compared the whole snapshot, and so expired the name. A test of real processes under faults met that once in 1,200 reads (`following/93`).
+
+| Option | Verdict |
+| --- | --- |
+| Give the compared snapshot its former name | The rows would be right, but its files get other ids. So page tokens, resumed reads and the connectors' plans would each need a guard. |
+| **Take the same steps as the read** | Chosen. When a read asks for a new name, the follower looks at the source and reads the evidence beside it (`ReadsAhead`). If its next head no longer leads through those turns, it follows the kept one first. |
+
+The name still expires if the sequencer ends, or cannot reach the source, until the source has deleted one of those manifests. `UnrecordedReads.isGone` allows for that.
+
+## A name past the log's end
+
+In seed 16717 the source took a named snapshot back, and so stood where the follower next found it. Nothing moved the log past the name, and reading it again was `invalid`. It is now `expired`, like every other name that no snapshot has taken.
+
 ## Two more seeds, where the check was wrong
 
 In seeds 348 and 1935 a lookup was told that an index was still building, while the store already had the record that it was ready. That slot's second put was still unanswered, so nobody had been told of it, and the nodes trusted clocks and asked the sequencer. The answer was right.

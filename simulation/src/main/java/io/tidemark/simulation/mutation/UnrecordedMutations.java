@@ -64,7 +64,7 @@ final class UnrecordedMutations {
                             "name-unused",
                             "An instant whose snapshot was not recorded there is expired",
                             "Read the snapshot before it",
-                            new Edit("TableState", "SnapshotInstants.isUnusedName(this, at)", "false"))
+                            new Edit("TableState", "if (SnapshotInstants.isUnusedName(this, at))", "if (false)"))
                     .shownBy(TAKEN_BACK),
             new Mutation(
                             "name-recorded",

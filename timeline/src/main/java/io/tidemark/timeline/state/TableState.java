@@ -330,7 +330,7 @@ public record TableState(
 
     public void checkReadable(long named) {
         long at = SnapshotInstants.resolve(this, named);
-        if (at > instant || at < 0) {
+        if ((at > instant && !SnapshotInstants.isUnusedName(this, at)) || at < 0) {
             throw ErrorCode.INVALID.error(
                     "Invalid instant " + at + ": the latest of table '" + name() + "' is " + instant);
         }

@@ -109,6 +109,14 @@ class SnapshotInstantsTest {
     }
 
     @Test
+    void theInstantOfASnapshotThatWasTakenBackIsExpiredAlsoBeforeTheLogPassesIt() {
+        long named = follow(first, 2, 1).instant();
+
+        assertExpired(first, named);
+        assertThatThrownBy(() -> first.checkReadable(named + 1)).hasMessageContaining("Invalid instant");
+    }
+
+    @Test
     void anotherCommitOfTheSameNumberDoesNotTakeTheInstant() {
         TableState restored = withOtherRecords(follow(first, 7, 1), 1);
 
