@@ -8,6 +8,7 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ public final class KeptPieces extends ForwardingStore {
     private final PieceCache memory;
     private final PieceCache disk;
     private final BorrowedPieces borrowed;
+    private final PutTimes putTimes = new PutTimes(Duration.ofMillis(1500));
     private final AtomicBoolean warned = new AtomicBoolean();
 
     KeptPieces(ObjectStore store, long heapBytes) {
@@ -46,6 +48,10 @@ public final class KeptPieces extends ForwardingStore {
 
     private static PieceCache inMemory(PieceSpace space, @Nullable Heap heap) {
         return new PieceCache(space.memoryBytes(), heap == null ? null : heap.claim(HeapAccount.BUILD_BUFFERS));
+    }
+
+    PutTimes putTimes() {
+        return putTimes;
     }
 
     ObjectStore inner() {

@@ -22,9 +22,11 @@ final class ShardWriter implements BlockSink, AutoCloseable {
     private static final int LEAST_ENTRIES_OF_A_SHARD = 1 << 18;
 
     /** Each holds its last bytes until the store has answered. */
-    private static final int MOST_SHARDS_ENDING = 4;
+    private static final int LEAST_SHARDS_ENDING = 4;
 
-    private record Open(String location, WriteBehind upload, DirectoryBuilder directory) {}
+    private static final int MOST_BYTES_ENDING = 24 << 20;
+
+    private record Open(WriteBehind upload, DirectoryBuilder directory) {}
 
     private final KeptPieces store;
     private final Scheduler scheduler;
@@ -76,17 +78,7 @@ final class ShardWriter implements BlockSink, AutoCloseable {
     public void accept(byte[] bytes, int length, int entries, Cut floor, Cut last) {
         scheduler.giveWay();
         if (open == null) {
-            String location = newLocation.get();
-            WriteBehind.Sent sent = switch (use) {
-                case FINAL -> WriteBehind.Sent.RECYCLE;
-                case PIECE -> (offset, buffer, sentLength) -> store.keep(location, offset, buffer, sentLength);
-                case PIECE_OF_MANY ->
-                    (offset, buffer, sentLength) -> store.keepOnDisk(location, offset, buffer, sentLength);
-            };
-            open = new Open(
-                    location,
-                    new WriteBehind(store.upload(location), scheduler, limits.writeBytes(), mostWritesAhead(), sent),
-                    new DirectoryBuilder(layout, piece));
+            open = new Open(begin(), new DirectoryBuilder(layout, piece));
         }
         DirectoryBuilder directory = open.directory();
         open.upload().write(bytes, length);
@@ -101,8 +93,22 @@ final class ShardWriter implements BlockSink, AutoCloseable {
         }
     }
 
-    private int mostWritesAhead() {
-        return store.distance().near() ? 1 : MOST_BYTES_AHEAD_OF_A_DISTANT_STORE / limits.writeBytes();
+    private WriteBehind begin() {
+        boolean near = store.distance().near();
+        WriteBehind.Sent sent = switch (use) {
+            case FINAL -> WriteBehind.Sent.RECYCLE;
+            case PIECE -> store::keep;
+            case PIECE_OF_MANY -> store::keepOnDisk;
+        };
+        int mostAhead = near ? 1 : MOST_BYTES_AHEAD_OF_A_DISTANT_STORE / limits.writeBytes();
+        // No merge begins before the last piece is stored.
+        return new WriteBehind(
+                store,
+                newLocation,
+                scheduler,
+                new WriteBehind.Sizes(limits.writeBytes(), mostAhead),
+                sent,
+                piece && !near ? store.putTimes() : null);
     }
 
     void endShard() {
@@ -113,11 +119,14 @@ final class ShardWriter implements BlockSink, AutoCloseable {
     }
 
     private void endShardInBackground() {
-        if (shards.size() >= MOST_SHARDS_ENDING) {
-            scheduler.await(shards.get(shards.size() - MOST_SHARDS_ENDING));
-        }
         Open ending = Objects.requireNonNull(takeOpen());
+        int atOnce = Math.max(
+                LEAST_SHARDS_ENDING,
+                MOST_BYTES_ENDING / Math.max(1 << 20, ending.directory().blockBytes()));
         shards.add(scheduler.fork(() -> finish(ending)));
+        if (shards.size() > atOnce) {
+            scheduler.await(shards.get(shards.size() - 1 - atOnce));
+        }
     }
 
     private @Nullable Open takeOpen() {
@@ -131,9 +140,9 @@ final class ShardWriter implements BlockSink, AutoCloseable {
         try (WriteBehind upload = ending.upload()) {
             byte[] sealed = ending.directory().seal();
             upload.write(sealed, sealed.length);
-            upload.finish();
+            String location = upload.finish();
             long length = (long) ending.directory().blockBytes() + sealed.length;
-            return ShardRecords.of(Directory.parse(sealed, length, ending.location()), ending.location(), 0);
+            return ShardRecords.of(Directory.parse(sealed, length, location), location, 0);
         }
     }
 
