@@ -27,7 +27,6 @@ public final class RunMerger {
     private static final int LEAST_READ_BYTES = 4 << 20;
     private static final int MIN_WINDOW_BLOCKS = 8;
     private static final int INPUTS_PER_WINDOW_BLOCK = 8;
-    private static final int MANY_INPUTS = 1024;
     /** A merge of clippings has so many inputs that it pays to hold all of each. */
     private static final int MORE_READ_BYTES_FOR_CLIPPINGS = 6;
 
@@ -116,11 +115,7 @@ public final class RunMerger {
                     .flatMap(cursor -> cursor.prepare(buffer).stream())
                     .toList());
             try {
-                moveWindows(
-                        readEach(inputs, number -> cursors.get(number).start()),
-                        windowBlocks(cursors, memory),
-                        to,
-                        workspace);
+                moveWindows(readEach(inputs, number -> cursors.get(number).start()), to, workspace);
                 cursors.forEach(MergeCursor::end);
                 buffer.giveBack();
                 workspace.finish();
@@ -153,20 +148,10 @@ public final class RunMerger {
         return (int) Math.min(ample, mostBytes);
     }
 
-    /** With very many inputs, none stays in the cache from one window to the next. Each visit had then better take a whole block. */
-    private int windowBlocks(List<MergeCursor> cursors, Heap.Claim memory) {
-        long blockOfEach = cursors.stream().mapToLong(MergeCursor::leastBytes).sum();
-        return cursors.size() > MANY_INPUTS
-                        && limits.shape() == null
-                        && memory.raiseTo(memory.bytes() + 2 * blockOfEach, 0)
-                ? cursors.size()
-                : Math.max(MIN_WINDOW_BLOCKS, cursors.size() / INPUTS_PER_WINDOW_BLOCK);
-    }
-
-    private static void moveWindows(
-            List<MergeCursor> cursors, int windowBlocks, @Nullable Cut to, Workspace workspace) {
+    private static void moveWindows(List<MergeCursor> cursors, @Nullable Cut to, Workspace workspace) {
         PriorityQueue<BlockStart> starts = new PriorityQueue<>(Comparator.comparing(BlockStart::floor));
         cursors.forEach(cursor -> offer(starts, cursor, cursor.nextBlock() + 1));
+        int windowBlocks = Math.max(MIN_WINDOW_BLOCKS, cursors.size() / INPUTS_PER_WINDOW_BLOCK);
         do {
             for (int i = 0; i < windowBlocks && !starts.isEmpty(); i++) {
                 BlockStart passed = starts.remove();
