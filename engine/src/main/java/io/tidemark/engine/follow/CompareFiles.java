@@ -50,6 +50,9 @@ public record CompareFiles(
         @Nullable KnownDeletes logged,
         long instant)
         implements SourceTask<CompareFiles.Compared>, WritingTask<CompareFiles.Compared> {
+    /** Sifting computes more than it waits, and each file holds megabytes meanwhile. */
+    private static final int PARALLEL_SIFTS = 8;
+
     /**
      * @param entry null if the source's file is not to be opened
      * @param scopes see {@link KeyJoin#scopesOf}
@@ -173,12 +176,8 @@ public record CompareFiles(
         Map<Long, FileCheck> byId =
                 checks.stream().collect(Collectors.toMap(check -> check.file().id(), check -> check));
         ScopedKeys keys = new ScopedKeys(node, join.ranges(), join.output(), _ -> {});
-        long mostRows = reached.stream()
-                .mapToLong(file -> file.target.file().rows())
-                .max()
-                .orElseThrow();
         return join.withFilter(node, filter -> {
-            node.scheduler().map(reached, SourceTask.parallelReads(node, mostRows), file -> {
+            node.scheduler().map(reached, PARALLEL_SIFTS, file -> {
                 FileCheck check =
                         pairs.get(file.place).held instanceof DataFile known && hasSameKeys(known, file, columns)
                                 ? byId.get(known.id())
@@ -202,19 +201,29 @@ public record CompareFiles(
         if (check != null) {
             Arrays.stream(check.inDoubt()).forEach(doubted::set);
         }
-        Readers.of(node).forEachKey(file.target.file(), columns, (position, bytes, start, end) -> {
-            long hash = KeyHash.of(bytes, start, end);
-            if (filter.mayContain(hash) && !file.dead.contains(position)) {
-                keys.add(
-                        hash,
-                        KeyDigest.of(bytes, start, end),
-                        pairs.get(file.place).scopes,
-                        file.target.provenance().sequence(),
-                        Address.of(firstNumber + file.place, position));
+        int[] rowsBefore = {0};
+        Readers.of(node).parquet().open(file.target.file().source()).readKeys(columns, batch -> {
+            int first = rowsBefore[0];
+            int[] ends = batch.offsets();
+            for (int key : KeyHash.passing(batch, filter::mayContain)) {
+                int position = first + batch.rowOf(key);
+                if (!file.dead.contains(position)) {
+                    keys.add(
+                            KeyHash.of(batch.bytes(), ends[key], ends[key + 1]),
+                            KeyDigest.of(batch.bytes(), ends[key], ends[key + 1]),
+                            pairs.get(file.place).scopes,
+                            file.target.provenance().sequence(),
+                            Address.of(firstNumber + file.place, position));
+                }
             }
-            if (check != null && doubted.get(position)) {
-                check.decide(position, KeyDigest.of(bytes, start, end));
+            if (check != null && !doubted.get(first, first + batch.rows() + 1).isEmpty()) {
+                batch.forEach(first, (position, bytes, start, end) -> {
+                    if (doubted.get(position)) {
+                        check.decide(position, KeyDigest.of(bytes, start, end));
+                    }
+                });
             }
+            rowsBefore[0] += batch.rows();
         });
     }
 

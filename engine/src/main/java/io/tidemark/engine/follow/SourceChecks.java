@@ -143,13 +143,18 @@ final class SourceChecks {
 
     private boolean isDue(TableState state) {
         long now = term.scheduler().nanoTime();
-        long delay =
-                state.indexes().values().stream().anyMatch(Index::building) ? LONGEST_WAIT_FOR_A_BUILD.toNanos() : 0;
+        long delay = keepsWorkersBusy(state) ? LONGEST_WAIT_FOR_A_BUILD.toNanos() : 0;
         return (newlyDoubted || now - retryNanos >= 0)
                 && (doubted.get() != NONE
                         || doubtsHistory(state)
                         || doubtedThrough(state) > 0
                         || (hasChanged(state) && now - dueNanos >= delay));
+    }
+
+    /** A long read may be a verification, which makes the same comparison. */
+    private boolean keepsWorkersBusy(TableState state) {
+        return state.indexes().values().stream().anyMatch(Index::building)
+                || (!isSmall(state) && state.pins().values().stream().anyMatch(pin -> pin.kind() == Pin.Kind.LEASED));
     }
 
     /** Release 0.4.0 believed writers' counts, and recorded no comparison. */
