@@ -21,7 +21,15 @@ final class ExternalSort {
 
     private record Sorted(List<Shard> shards, boolean inOrder) {}
 
-    private record Spare(EntrySorter sorter, int mostRows) {}
+    /** It ages with its sorter. A new object would be taken from the pool by the next young collection. */
+    private static final class Spare {
+        final EntrySorter sorter;
+        int mostRows;
+
+        Spare(EntrySorter sorter) {
+            this.sorter = sorter;
+        }
+    }
 
     private static final int PARTS_PER_RANGE = 32;
 
@@ -100,11 +108,10 @@ final class ExternalSort {
         try (ShardWriter shards = new ShardWriter(store, scheduler, newLocation, layout, limits, use);
                 Heap.Claim share = heap.claim(HeapAccount.SORTS)) {
             int count = rows - firstOrdinal;
-            Spare spare = sorters.takeFitting(layout, Spare::mostRows, count)
-                    .filter(used -> share.raiseTowards(used.sorter().heldBytes())
-                            >= used.sorter().heldBytes())
-                    .orElseGet(() -> new Spare(EntrySorter.of(layout, new Strides(scheduler::giveWay)), 0));
-            EntrySorter sorter = spare.sorter();
+            Spare spare = sorters.takeFitting(layout, used -> used.mostRows, count)
+                    .filter(used -> share.raiseTowards(used.sorter.heldBytes()) >= used.sorter.heldBytes())
+                    .orElseGet(() -> new Spare(EntrySorter.of(layout, new Strides(scheduler::giveWay))));
+            EntrySorter sorter = spare.sorter;
             PieceWriter writer = new PieceWriter(shards, sorter, share, limits.sortBytes(), rows);
             writer.startAt(firstOrdinal);
             for (FileKeys file : files) {
@@ -121,7 +128,8 @@ final class ExternalSort {
             boolean inOrder = writer.finish();
             // A sorter that has met both many keys and long keys would keep the memory for both.
             if (sorter.heldBytes() <= limits.sortBytes() + limits.sortBytes() / 8) {
-                sorters.giveBack(layout, new Spare(sorter, Math.max(spare.mostRows(), count)));
+                spare.mostRows = Math.max(spare.mostRows, count);
+                sorters.giveBack(layout, spare);
             }
             share.set(0);
             // Parts that overlap have yet to be merged.
