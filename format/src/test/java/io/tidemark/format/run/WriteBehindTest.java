@@ -30,6 +30,10 @@ class WriteBehindTest {
     private final CompletableFuture<Boolean> firstIsClosed = new CompletableFuture<>();
     private final PutTimes impatient = new PutTimes(Duration.ofMillis(1));
 
+    WriteBehindTest() {
+        impatient.note(Duration.ZERO);
+    }
+
     @AfterEach
     void stop() {
         storeAnswers.complete(true);
