@@ -20,6 +20,8 @@ final class SpareCopies {
 
     private static final long YOUNG_NANOS = Duration.ofSeconds(3).toNanos();
 
+    private static final int SLOTS_PER_TASK_WHEN_NEARLY_IDLE = 6;
+
     private SpareCopies() {}
 
     static void queue(Collection<WorkerState> seats, Shares shares, long nowNanos) {
@@ -27,6 +29,8 @@ final class SpareCopies {
         Set<Lane> runDry = Stream.of(Lane.values())
                 .filter(lane -> shares.queue(lane).waiting() == 0)
                 .collect(Collectors.toSet());
+        boolean nearlyIdle = runDry.contains(Lane.BUILD)
+                && tasksRunning(seats) * SLOTS_PER_TASK_WHEN_NEARLY_IDLE <= shares.slots - shares.spareSlots;
         Map<TaskGroup, Integer> copied = new HashMap<>();
         seats.stream()
                 .flatMap(seat -> wantedOf(seat).stream())
@@ -35,11 +39,17 @@ final class SpareCopies {
                 .forEach(ticket -> copied.merge(ticket.group, 1, Integer::sum));
         for (WorkerState seat : seats) {
             boolean mayBeLost = seat.wasStopped || seat.isOverdue(nowNanos);
+            // A worker that still has several tasks while most have none is probably a slow one.
+            boolean crowded = nearlyIdle && seat.busySlots() > 1;
             for (Ticket ticket : wantedOf(seat)) {
                 TaskGroup group = ticket.group;
                 if (!ticket.queued
                         && ticket.running < MOST_COPIES
                         && ((mayBeLost && ticket.running == 1 && runDry.contains(group.lane))
+                                || (crowded
+                                        && group.lane == Lane.BUILD
+                                        && ticket.running == 1
+                                        && group.mayBeOvertaken(nowNanos - ticket.startedNanos))
                                 || group.slow(nowNanos - ticket.startedNanos, copied.getOrDefault(group, 0)))) {
                     copied.merge(group, 1, Integer::sum);
                     shares.queue(group.lane).add(ticket, false);
@@ -71,6 +81,14 @@ final class SpareCopies {
                 .filter(ticket -> ticket.running == 1 && !ticket.queued && nowNanos - ticket.startedNanos < YOUNG_NANOS)
                 .limit(Math.max(0, idleSlots - shares.queue(Lane.BUILD).waiting()))
                 .forEach(ticket -> shares.queue(Lane.BUILD).add(ticket, false));
+    }
+
+    private static long tasksRunning(Collection<WorkerState> seats) {
+        return seats.stream()
+                .flatMap(seat -> wantedOf(seat).stream())
+                .filter(ticket -> ticket.group.lane.takesSlot())
+                .distinct()
+                .count();
     }
 
     private static List<Ticket> wantedOf(WorkerState seat) {

@@ -81,8 +81,16 @@ public final class TaskGroup {
         if (copied >= Math.max(FEW_COPIES, submitted / TASKS_PER_LAST_TASK) && nanos <= UNKNOWN_SLOW_NANOS) {
             return false;
         }
-        boolean last = sealed && (submitted - finished) * TASKS_PER_LAST_TASK <= submitted;
-        return nanos
-                > Math.max(MIN_SLOW_NANOS, (last ? SLOW_FACTOR_OF_LAST_TASKS : SLOW_FACTOR) * totalNanos / finished);
+        double factor = isAtItsEnd() ? SLOW_FACTOR_OF_LAST_TASKS : SLOW_FACTOR;
+        return nanos > Math.max(MIN_SLOW_NANOS, factor * totalNanos / finished);
+    }
+
+    /** The usual time is that on a full worker. An empty one takes a fraction of it, so it may well overtake a task that is not late yet. */
+    boolean mayBeOvertaken(long nanos) {
+        return isAtItsEnd() && nanos > MIN_SLOW_NANOS;
+    }
+
+    private boolean isAtItsEnd() {
+        return sealed && (submitted - finished) * TASKS_PER_LAST_TASK <= submitted;
     }
 }

@@ -425,6 +425,23 @@ class TaskBoardTest {
     }
 
     @Test
+    void idleWorkersCopyABuildsLastTasksBeforeTheyAreLateIfTheyShareAWorker() {
+        board.seal(submit(Lane.BUILD, 16));
+        List<Message.Assignment> ofSlow = poll("slow");
+        List<Message.Assignment> ofQuick = poll("quick");
+        clock.pass(Duration.ofSeconds(4));
+        finish("quick", ofQuick);
+        finish("slow", ofSlow.subList(2, ofSlow.size()));
+        board.poll(new Message.Poll(
+                "slow", sequence++, 10, Set.of(ofSlow.get(0).id(), ofSlow.get(1).id()), null));
+        assertThat(poll("quick")).isEmpty();
+
+        board.review();
+
+        assertThat(board.queued(Lane.BUILD)).isEqualTo(2);
+    }
+
+    @Test
     void tasksStandStillFromAPartsBeginningUntilItsCommitHasEnded() {
         Set<Long> running = oneTaskOn("worker");
         assertThat(standstill("worker", running)).isZero();
