@@ -1,11 +1,11 @@
-"""Lookups and index builds on a Tidemark cluster."""
+"""Tables, indexes and queries of a Tidemark cluster."""
 
 from ._client import Client, Table
 from ._errors import TidemarkError
 from ._filter import Filter, where
 from ._index import Index, Page
 from ._match import Match, above, between, equals, is_null, one_of, prefix, through
-from ._query import Query, descending
+from ._query import Query, Rows, descending
 from ._types import (
     BackupOutcome,
     BackupProgress,
@@ -32,6 +32,7 @@ __all__ = [
     "Query",
     "QueryOptions",
     "ReadOptions",
+    "Rows",
     "Table",
     "TableInfo",
     "TidemarkError",

@@ -6,11 +6,13 @@ from urllib.parse import quote
 from ._backup import back_up
 from ._changes import alter, create_indexes
 from ._filter import Filter
+from ._frames import columns_of
 from ._index import Index
-from ._query import Order, Query, query_fields
+from ._query import Order, Query, Rows, query_fields
 from ._servers import Servers
+from ._sources import Place, import_new_files, take_in, uri_of
 from ._types import BackupOutcome, BackupProgress, IndexDefinition, TableInfo
-from ._writes import commit
+from ._writes import write
 
 
 class Table:
@@ -41,11 +43,19 @@ class Table:
         With `update` it sets only those columns, and each key keeps its other values.
         After `unavailable` the outcome is unknown, and a repeat needs the same `request_id`.
         """
-        return commit(self._servers, self._path, "updates" if update else "rows", rows, request_id)
+        return write(self._servers, self._path, "updates" if update else "rows", rows, request_id)
 
     def delete(self, keys: object, *, request_id: str | None = None) -> int:
         """As `write`, for the key's columns. If it also has the table's `latest_by` column, newer rows stay."""
-        return commit(self._servers, self._path, "deletes", keys, request_id)
+        return write(self._servers, self._path, "deletes", keys, request_id)
+
+    def import_files(self, place: Place, *, request_id: str | None = None) -> int:
+        """Takes the Parquet files of a folder that the table has not taken yet, in place, and returns the instant."""
+        return import_new_files(self._servers, self._path, place, request_id)
+
+    def scan(self) -> Rows:
+        """All rows, with no index used. It sends nothing yet."""
+        return Rows(self._servers, f"{self._path}/scan", {})
 
     def index(self, name: str) -> Index:
         return Index(self._servers, self._path, name)
@@ -63,7 +73,7 @@ class Table:
 
         A query that no index narrows is `refused`, unless `scan` allows it.
         """
-        return Query(self._servers, self._path, query_fields(where, order_by, limit_by, per_group, scan))
+        return Query(self._servers, f"{self._path}/query", query_fields(where, order_by, limit_by, per_group, scan))
 
     def create_index(
         self,
@@ -117,22 +127,70 @@ class Client:
     def create_table(
         self,
         name: str,
-        columns: Mapping[str, str],
+        columns: Mapping[str, str] | object,
         *,
         key: Sequence[str] = (),
         latest_by: str | None = None,
         retain_seconds: int | None = None,
         request_seconds: int | None = None,
     ) -> Table:
-        """`columns` has each one's type. With `latest_by`, a key's row with the greatest value there is live."""
+        """`columns` has each one's type, or is a frame with those types, whose rows are not written.
+
+        With `latest_by`, a key's row with the greatest value there is live.
+        """
         options = {"latest_by": latest_by, "retain_seconds": retain_seconds, "request_seconds": request_seconds}
         body = {
             "name": name,
-            "columns": [{"name": column, "type": kind} for column, kind in columns.items()],
+            "columns": [{"name": column, "type": kind} for column, kind in columns_of(columns).items()],
             "key": [key] if isinstance(key, str) else key,
         } | {option: value for option, value in options.items() if value is not None}
         tag = {"Tidemark-Request": secrets.token_hex(16)}
         self._servers.retry(lambda server: server.call("POST", "/v1/tables", body, tag))
+        return self.table(name)
+
+    def follow(
+        self, name: str, source: str, *, indexes: Sequence[IndexDefinition] = (), retain_seconds: int | None = None
+    ) -> Table:
+        """Follows the Iceberg table `catalog.namespace.name`, in a catalog that the nodes were started with."""
+        catalog, _, table = source.partition(".")
+        body = {"catalog": catalog, "source": table, "retain_seconds": retain_seconds}
+        take_in(self._servers, "/v1/follows", name, body, indexes)
+        return self.table(name)
+
+    def follow_delta(
+        self,
+        name: str,
+        place: Place,
+        *,
+        indexes: Sequence[IndexDefinition] = (),
+        retain_seconds: int | None = None,
+        zone: str | None = None,
+    ) -> Table:
+        """`zone` is that of its writers, for a table whose partitions have times with no zone."""
+        body = {"delta": uri_of(place), "retain_seconds": retain_seconds, "zone": zone}
+        take_in(self._servers, "/v1/follows", name, body, indexes)
+        return self.table(name)
+
+    def import_table(
+        self,
+        name: str,
+        place: Place,
+        *,
+        indexes: Sequence[IndexDefinition] = (),
+        key: Sequence[str] = (),
+        latest_by: str | None = None,
+        upsert: bool = False,
+    ) -> Table:
+        """Makes a table of the Parquet files or the Iceberg table there, with no copy. `upsert` keeps one row of a key."""
+        quoted = ('"' + column.replace('"', '""') + '"' for column in ([key] if isinstance(key, str) else key))
+        properties = {"tidemark.key": ",".join(quoted), "tidemark.latest-by": latest_by}
+        body = {
+            "source": uri_of(place),
+            "properties": {setting: value for setting, value in properties.items() if value},
+            "request_id": secrets.token_hex(16),
+            "upsert": upsert,
+        }
+        take_in(self._servers, "/v1/imports", name, body, indexes)
         return self.table(name)
 
     def table_names(self) -> list[str]:

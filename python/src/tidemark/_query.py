@@ -43,12 +43,12 @@ def query_fields(
     }
 
 
-class Query:
-    """Which rows are wanted, and in which order. Each method sends it anew."""
+class Rows:
+    """Rows of a table. Each method asks for them anew."""
 
-    def __init__(self, servers: Servers, table_path: str, fields: Mapping[str, object]) -> None:
+    def __init__(self, servers: Servers, path: str, fields: Mapping[str, object]) -> None:
         self._servers = servers
-        self._path = f"{table_path}/query"
+        self._path = path
         self._fields = fields
 
     def read(self, **options: Unpack[QueryOptions]) -> Page:
@@ -62,12 +62,16 @@ class Query:
         """Streams an answer of any size. If no server can finish it, the reader raises, and never just ends."""
         return self._ask(options).batches()
 
+    def _ask(self, options: Mapping[str, object]) -> Answer:
+        return Answer(self._servers, self._path, {**self._fields, **options})
+
+
+class Query(Rows):
+    """Which rows are wanted, and in which order."""
+
     def count(self, **version: Unpack[Version]) -> int:
         return int(self._servers.read(self._path, {**self._fields, **version, "count": True})["count"])
 
     def explain(self, **options: Unpack[QueryOptions]) -> list[str]:
         """Runs it, and tells which indexes were chosen and what was read."""
         return list(self._servers.read(self._path, {**self._fields, **options, "explain": True})["explain"])
-
-    def _ask(self, options: Mapping[str, object]) -> Answer:
-        return Answer(self._servers, self._path, {**self._fields, **options})
