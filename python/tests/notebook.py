@@ -23,7 +23,7 @@ ID_INDEX = [{"name": "id", "columns": ["id"]}]
 
 
 def command(*arguments):
-    subprocess.run([ROOT / "bin/tidemark", *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run([ROOT / "bin/tidemark", *map(str, arguments)], check=True, capture_output=True)
 
 
 class NotebookTest(unittest.TestCase):
@@ -80,6 +80,10 @@ class NotebookTest(unittest.TestCase):
 
         with self.assertRaisesRegex(TidemarkError, "seen"):
             self.client.table("pandas0").write(kept.assign(seen=kept.seen + pd.Timedelta(1, "ns")))
+        frame.iloc[[2, 0, 1]].to_parquet(self.lake / "saved.parquet")
+        with self.assertRaises(subprocess.CalledProcessError) as refusal:
+            command("write", "pandas0", self.lake / "saved.parquet", "--dir", self.cluster)
+        self.assertIn(b"index=False", refusal.exception.stderr)
         with self.assertRaisesRegex(TypeError, "'wait' has the type duration"):
             self.client.create_table("waits", kept.assign(wait=pd.Timedelta(1, "s")))
 
