@@ -6,6 +6,7 @@ import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -50,6 +51,17 @@ public final class BackupPlace {
 
     /** Throws {@code invalid}, and changes nothing, unless the place is empty or has this owner's backup. */
     public static BackupPlace take(ObjectStore store, Owner owner) {
+        try {
+            return takeIfFree(store, owner);
+        } catch (TidemarkException e) {
+            // No repeat brings a missing bucket or permission.
+            throw StoreFault.is(StoreFault.Kind.DENIED, e)
+                    ? ErrorCode.INVALID.error("Cannot back up into " + store.uriOf("") + ". " + e.getMessage(), e)
+                    : e;
+        }
+    }
+
+    private static BackupPlace takeIfFree(ObjectStore store, Owner owner) {
         BackupPlace place = new BackupPlace(store, owner);
         Optional<ObjectInfo> first = store.list("", 1).stream().findFirst();
         if (first.isEmpty()) {

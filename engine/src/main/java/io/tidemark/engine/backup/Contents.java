@@ -16,9 +16,15 @@ import java.util.stream.Stream;
 final class Contents {
     private static final FileQuery IN_STORE = FileQuery.without(FileTrait.OUTSIDE_STORE);
 
+    /** A file and its sidecar. */
+    private static final int OBJECTS_PER_FILE = 2;
+
     private Contents() {}
 
+    /** Throws {@code too_large} if this, and the listings that it is compared with, would not fit the heap. */
     static Set<String> of(TableState state) {
+        state.requireListable(
+                OBJECTS_PER_FILE * state.files().matching(IN_STORE).count());
         return state.header().dropped()
                 ? Set.of()
                 : Stream.concat(NamedObjects.of(state, IN_STORE), ofJobs(state).map(Slice::location))

@@ -2,6 +2,7 @@ package io.tidemark.simulation.reports;
 
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.ReadCache;
 import io.tidemark.engine.Settings;
@@ -14,19 +15,32 @@ import io.tidemark.format.run.Run;
 import io.tidemark.format.run.RunReader;
 import io.tidemark.format.run.Shard;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.SourceWriter;
+import io.tidemark.simulation.world.Dice;
+import io.tidemark.simulation.world.Hold;
+import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.World;
 import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.Slice;
+import io.tidemark.store.Twins;
+import io.tidemark.timeline.change.RunSifted;
+import io.tidemark.timeline.change.Verdict;
+import io.tidemark.timeline.state.ErasedEntries;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,8 +52,9 @@ import org.junit.jupiter.params.provider.EnumSource;
  * files as compaction would leave, and its runs as many shards. {@code RunSizeTest} shows those at full size.
  */
 class ErasureBudgetTest {
+    private static final int FILE_ROWS = 16;
     private static final int FILES = 384;
-    private static final int FILE_ROWS = 32;
+    private static final int FEW_FILES = 48;
     private static final int ROWS = FILES * FILE_ROWS;
     private static final int SHARDS = 512;
     private static final Settings IN_SMALL = Settings.DEFAULT.with(Map.of(
@@ -50,7 +65,7 @@ class ErasureBudgetTest {
             "clean_millis", "86400000"));
 
     /** Their rows lie in four files. */
-    private static final List<Integer> ANNA = List.of(5, 3001, 7002, 11_003);
+    private static final List<Integer> ANNA = List.of(5, 1501, 3502, 6003);
 
     enum Kind {
         /** The table's files are compacted, and expire. */
@@ -67,7 +82,7 @@ class ErasureBudgetTest {
     @ParameterizedTest
     @EnumSource
     void onePersonCostsUnderFivePercent(Kind kind) {
-        tell(kind, story -> {
+        tell(1, kind, FILES, story -> {
             Map<String, Long> written = watchRuns(story);
             long indexBytes =
                     shardsOf(story).mapToLong(shard -> shard.slice().length()).sum();
@@ -92,7 +107,7 @@ class ErasureBudgetTest {
 
     @Test
     void severalRequestsShareARewrite() {
-        tell(Kind.IMPORTED, story -> {
+        tell(1, Kind.IMPORTED, FEW_FILES, story -> {
             Map<String, Long> written = watchRuns(story);
             IntStream.range(0, 3).forEach(_ -> erase.accept(List.of(nextId++)));
 
@@ -104,7 +119,80 @@ class ErasureBudgetTest {
             assertThat(written)
                     .as("a shard for each hash, and one for the three names")
                     .hasSizeLessThanOrEqualTo(5);
-            assertHasOnly(story, ROWS - 3);
+            assertHasOnly(story, FEW_FILES * FILE_ROWS - 3);
+        });
+    }
+
+    /** Old files' entries stay, so each later purge must find the rows that have been erased since in them too. */
+    @ParameterizedTest
+    @EnumSource
+    void noValueStaysThroughRepeatedPurgesAndCrashes(Kind kind) {
+        tell(kind.ordinal(), kind, FEW_FILES, story -> {
+            Dice dice = story.cluster.world().dice();
+            Set<Integer> erased = new HashSet<>();
+            for (int round = 0; round < 6; round++) {
+                List<Integer> ids = Stream.generate(() -> dice.nextInt(3 * FILE_ROWS))
+                        .limit(2)
+                        .distinct()
+                        .toList();
+                erased.addAll(ids);
+                erase.accept(ids);
+                if (round % 2 == 1) {
+                    story.meanwhile(client -> client.execute(new Clean(0L, true)));
+                    story.client.process().sleep(dice.millis(50, 1000));
+                    Machine sequencer = story.cluster.sequencer();
+                    sequencer.crash();
+                    sequencer.restart();
+                }
+                story.await("a purge", () -> Client.succeeds(story::cleanAll));
+
+                assertHasOnly(story, FEW_FILES * FILE_ROWS - erased.size());
+            }
+            assertThat(story.cluster.world().reached())
+                    .containsAnyOf(RarePath.DEAD_ROWS_SIFTED, RarePath.EXPIRED_ROWS_SIFTED);
+        });
+    }
+
+    @Test
+    void aRowThatHasMovedAndThenDiesLeavesItsOldFilesEntriesToo() {
+        tell(1, Kind.OWN, FEW_FILES, story -> {
+            erase.accept(List.of(1));
+            story.cleanAll();
+            story.delete(2L);
+            story.client.execute(new Compact(false));
+            assertThat(story.state().filesAt(story.state().instant())).anyMatch(file -> file.deadRows() > 0);
+
+            story.cleanAll();
+
+            assertHasOnly(story, FEW_FILES * FILE_ROWS - 2);
+        });
+    }
+
+    @Test
+    void aSiftByAVectorThatHasBeenReplacedIsRefused() {
+        tell(1, Kind.IMPORTED, FEW_FILES, story -> {
+            erase.accept(List.of(1));
+            Slice vector = story.state().file(0).vector().slice();
+            Hold rewrite = story.hold(Story.workerStores(".run"));
+            CompletableFuture<?> purge = story.meanwhile(client -> client.execute(new Clean(0L, true)));
+            story.reach(rewrite);
+            TableState state = story.state();
+            Index index = state.index("id");
+            Function<Slice, RunSifted> by = used -> new RunSifted(
+                    state.pins().lastKey(),
+                    index.id(),
+                    index.coverage().runs().firstKey(),
+                    Map.of(),
+                    Map.of(0L, new ErasedEntries(state.horizon(), 1, 0)),
+                    Map.of(0L, used),
+                    null);
+
+            assertThat(by.apply(vector).decide(state)).isEqualTo(Verdict.RECORD);
+            assertThatThrownBy(() -> by.apply(Twins.of(vector)).decide(state))
+                    .hasMessageContaining("may still be read");
+
+            rewrite.release();
+            story.outcomeOf(purge);
         });
     }
 
@@ -156,16 +244,16 @@ class ErasureBudgetTest {
                 .flatMap(stored -> stored.run().shards().stream());
     }
 
-    private void tell(Kind kind, Consumer<Story> script) {
+    private void tell(long seed, Kind kind, int files, Consumer<Story> script) {
         boolean followed = kind == Kind.FOLLOWED_WITH_COPY_ON_WRITE || kind == Kind.FOLLOWED_WITH_DELETES;
         Schema schema = Story.schema(followed ? List.of() : List.of("id"), "id long", "part long", "name string");
-        Cluster cluster = new Cluster(new World(1, null), schema, Retention.DEFAULT, IN_SMALL);
+        Cluster cluster = new Cluster(new World(seed, null), schema, Retention.DEFAULT, IN_SMALL);
         cluster.makeNodesQuick();
         Story.tell(cluster, 1, story -> {
             if (followed) {
-                follow(story, kind);
+                follow(story, kind, files);
             } else {
-                takeIn(story, schema, kind);
+                takeIn(story, schema, kind, files);
             }
             story.build(Layout.HASH, "id");
             story.build(Layout.SORTED, "name");
@@ -174,10 +262,10 @@ class ErasureBudgetTest {
         });
     }
 
-    private void takeIn(Story story, Schema schema, Kind kind) {
+    private void takeIn(Story story, Schema schema, Kind kind, int files) {
         story.client.commit(story.client.newRequest(
                 Stream.generate(() -> story.client.writeFile(schema, nextFile()))
-                        .limit(FILES)
+                        .limit(files)
                         .toList(),
                 false));
         erase = ids -> {
@@ -186,10 +274,10 @@ class ErasureBudgetTest {
         };
     }
 
-    private void follow(Story story, Kind kind) {
+    private void follow(Story story, Kind kind, int files) {
         SourceWriter writer = new SourceWriter(story.cluster.source(), story.cluster.world(), this::nextFile);
         story.cluster.oracle().follow(story.cluster.source());
-        IntStream.range(0, FILES).forEach(_ -> writer.appendForNow());
+        IntStream.range(0, files).forEach(_ -> writer.appendForNow());
         story.client.execute(new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID));
         erase = ids -> {
             List<Object> keys = ids.stream().<Object>map(Long::valueOf).toList();
