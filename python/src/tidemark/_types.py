@@ -66,6 +66,13 @@ class TableInfo(TypedDict):
     indexes: list[IndexStatus]
 
 
+class Estimate(TypedDict):
+    rows: int
+    bytes: int
+    seconds: float
+    requests: int
+
+
 class OutsideFiles(TypedDict):
     """Imported or followed files, which a backup does not hold. `list` is the URI of a text that names them."""
 

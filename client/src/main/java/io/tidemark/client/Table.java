@@ -196,6 +196,13 @@ public final class Table {
         return create(List.of(definition), definition.json()).get(0);
     }
 
+    /** Reads a sample of the table, and changes nothing. */
+    public Estimate estimate(IndexDefinition definition) {
+        return Json.as(
+                Estimate.class,
+                servers.json(Call.post(path + "/estimates", definition.json()).asLengthy()));
+    }
+
     /** As {@link #createIndex}, for all or none. They have one plan, and share a pass over the table's files. */
     public List<Index> createIndexes(List<IndexDefinition> definitions) {
         return create(definitions, IndexDefinition.listIn(Json.object(), definitions));

@@ -44,6 +44,7 @@ public record ServerApi(
                         new DroppedRoutes(server.dropsByName(), context.scheduler()).routes(),
                         new UpkeepRoutes(context, server).routes(),
                         new AlterRoutes(server).routes(),
+                        new EstimateRoutes(context, server).routes(),
                         new BackupRoutes(context, server, store, imports).routes(),
                         new IndexRoutes(server, context.scheduler()).routes(),
                         new FollowRoutes(context, server, sources).routes(),

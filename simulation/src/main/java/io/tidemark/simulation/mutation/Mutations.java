@@ -290,6 +290,7 @@ final class Mutations {
                     TermMutations.ALL,
                     QueryMutations.ALL,
                     BackupMutations.ALL,
+                    SieveMutations.ALL,
                     WipeMutations.ALL,
                     MergeMutations.ALL,
                     EntryMutations.ALL,

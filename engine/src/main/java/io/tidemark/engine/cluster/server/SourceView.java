@@ -21,6 +21,7 @@ import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotInstants;
+import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -206,7 +207,13 @@ public final class SourceView {
         Optional<CompletableFuture<?>> begun = checks.map(each -> each.beginIfDue(known));
         Optional<TableState> found = looks.fresh();
         checks.ifPresent(each -> each.awaitCheck(begun.orElseThrow()));
-        return found.filter(_ -> checks.filter(each -> each.isKnownWrong(known)).isEmpty());
+        // The look may have gone to a name that the table has given up since.
+        return found.filter(state -> sourceOf(state).equals(sourceOf(known)))
+                .filter(_ -> checks.filter(each -> each.isKnownWrong(known)).isEmpty());
+    }
+
+    private static SourceName sourceOf(TableState state) {
+        return Objects.requireNonNull(state.following()).source();
     }
 
     private TableState ownOrFollowers(CompletableFuture<Optional<TableState>> own, Moment start) {
