@@ -113,6 +113,7 @@ class LargestInputsTest {
             POST T/compact {'purge': [«{},»{}]}
             POST T/clean {'purge': [«{},»{}]}
             POST T/alter {'source': '«a.»a'}
+            POST T/estimates {'name': 'more', 'columns': [«'id',»'id']}
             POST T/map {'a': [«{},»{}]}
             POST T/repair {'give_up': [«'LAKE#',»'LAKE']}
             POST /v1/tables {'name': 'NEW', 'columns': [«{'name':'c#','type':'int'},»{'name':'c','type':'int'}]}

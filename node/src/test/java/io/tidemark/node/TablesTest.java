@@ -107,6 +107,22 @@ class TablesTest {
     }
 
     @Test
+    void anEstimateChangesNothingAndHeedsARateLimit() {
+        Api table = first.createTable("estimated", "", "id string");
+        String index = "{'name': 'i', 'columns': ['id'], 'max_rows_per_second': 2}";
+        assertThat(table.post("/estimates", index).ok().get("bytes").asLong()).isZero();
+        table.write("id\n" + "a\nb\nc\nd\n".repeat(25));
+
+        JsonNode estimate = table.post("/estimates", index).ok();
+
+        assertThat(estimate.get("rows").asLong()).isEqualTo(100);
+        assertThat(estimate.get("bytes").asLong()).isBetween(50L, 400L);
+        assertThat(estimate.get("seconds").asDouble()).isBetween(50.0, 52.0);
+        assertThat(table.get("").ok().get("indexes")).isEmpty();
+        table.post("/estimates", "{'name': 'i', 'columns': ['absent']}").fails(400, "invalid");
+    }
+
+    @Test
     void takesAWholeNumberInAnySpelling() {
         assertThat(first.createTable("whole", "'retain_seconds': 60.0", "n int")
                         .get("")

@@ -6,6 +6,7 @@ import io.tidemark.engine.Storage;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.RunSample;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.StateMachine;
@@ -30,9 +31,10 @@ public record BuildEstimate(long rows, long bytes, double seconds, long requests
     private static final long MOST_KEY_BYTES_PER_PLACE = 1 << 20;
     private static final long HEAP_BYTES = 96 << 20;
 
-    private static final double SECONDS_OF_STEPS = 0.5;
+    private static final double SECONDS_OF_STEPS = 0.3;
     private static final double CORE_SECONDS_PER_ENTRY = 110e-9;
-    private static final double CORE_SECONDS_PER_KEY_BYTE = 4e-9;
+    private static final double CORE_SECONDS_PER_HASHED_BYTE = 2e-9;
+    private static final double CORE_SECONDS_PER_SORTED_BYTE = 9e-9;
     private static final double CORE_SECONDS_PER_FILE = 5e-3;
 
     /** Sending and receiving the pieces. */
@@ -62,9 +64,10 @@ public record BuildEstimate(long rows, long bytes, double seconds, long requests
                 ranges += read(node, index, places.get(number), number, sample);
             }
             double scale = (double) files.rows() / Math.max(1, sample.rows());
-            double coreSeconds =
-                    scale * (sample.entries() * CORE_SECONDS_PER_ENTRY + sample.keyBytes() * CORE_SECONDS_PER_KEY_BYTE)
-                            + files.files() * CORE_SECONDS_PER_FILE;
+            double perKeyByte =
+                    index.layout() == Layout.HASH ? CORE_SECONDS_PER_HASHED_BYTE : CORE_SECONDS_PER_SORTED_BYTE;
+            double coreSeconds = scale * (sample.entries() * CORE_SECONDS_PER_ENTRY + sample.keyBytes() * perKeyByte)
+                    + files.files() * CORE_SECONDS_PER_FILE;
             long taskRows = node.settings().taskRows();
             int slots = board.slotsOf(Enlisting.workersFor(files.rows(), files.files(), taskRows));
             double busy = node.store().distance().near()

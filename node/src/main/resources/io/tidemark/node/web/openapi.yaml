@@ -699,6 +699,31 @@ paths:
             application/json:
               schema: {type: object}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/estimates:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: estimateIndex
+      summary: What an index would take, from a sample of the table
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/IndexDefinition"}
+      responses:
+        "200":
+          description: Nothing has changed
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [rows, bytes, seconds, requests]
+                properties:
+                  rows: {type: integer, format: int64}
+                  bytes: {type: integer, format: int64}
+                  seconds: {type: number, description: On the workers that are there now}
+                  requests: {type: integer, format: int64, description: To the store}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/index-use:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:
