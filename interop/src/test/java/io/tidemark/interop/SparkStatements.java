@@ -41,6 +41,8 @@ final class SparkStatements {
             Map.entry("tags", "SELECT id, tag FROM $t LATERAL VIEW explode(tags) AS tag WHERE tag = 't#'"),
             Map.entry("parcels", "SELECT id FROM $t WHERE array_contains(parcels.barcode, 'b#')"),
             Map.entry("parcels", "SELECT parcels FROM $t WHERE exists(parcels, p -> p.barcode = 'b#' AND p.grams > 0)"),
+            Map.entry("id", "SELECT id FROM (SELECT id FROM $t ORDER BY id LIMIT 900) JOIN $s ON id = k"),
+            Map.entry("id", "SELECT * FROM $t ORDER BY id DESC LIMIT 7"),
             Map.entry("id", "SELECT * FROM $t t JOIN $s s ON t.id = s.k"),
             Map.entry("id", "SELECT * FROM $t JOIN $s ON id = k AND region = concat('r ', pmod(k, 2)) WHERE k > 5"),
             Map.entry("id", "SELECT s.k, t.code FROM $s s LEFT JOIN $t t ON t.id = s.k AND t.slot > 0"),
@@ -78,7 +80,7 @@ final class SparkStatements {
             Map.entry(
                     "fits an index",
                     "SELECT * FROM (SELECT id, row_number() OVER (ORDER BY id) FROM $t) JOIN $s ON id = k"),
-            Map.entry("fits an index", "SELECT id FROM (SELECT id FROM $t ORDER BY id LIMIT 1500) JOIN $s ON id = k"),
+            Map.entry("fits an index", "SELECT id FROM (SELECT id FROM $t ORDER BY -id LIMIT 1500) JOIN $s ON id = k"),
             Map.entry(
                     "not deterministic",
                     "SELECT id FROM $t JOIN (SELECT id + bigint(rand()) k FROM range(5)) ON id = k"),

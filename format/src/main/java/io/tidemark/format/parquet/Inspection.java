@@ -141,7 +141,10 @@ record Inspection(
                     source.location(),
                     "it has the unknown column '" + String.join("', '", extra) + "'. Expected "
                             + columns.stream().map(Column::name).collect(Collectors.joining(", "))
-                            + ". Write the file without it, or add a new column to the table first.");
+                            + (extra.contains("__index_level_0__")
+                                    // It may hold the rows' ids as well as their numbers, so it is not passed over.
+                                    ? ". That is a pandas frame's index. Save the frame with index=False, or give its index a column's name."
+                                    : ". Write the file without it, or add a new column to the table first."));
         }
         return Optional.of(source.withBinding(binding.inspected(
                 Quirks.find(fields, columns, binding).orElse(verdict.quirk()),

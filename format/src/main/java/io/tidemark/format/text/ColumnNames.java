@@ -32,11 +32,6 @@ final class ColumnNames {
         if (position == null) {
             position = loose.get(loosen(name));
         }
-        if (position == null && name.matches("__index_level_\\d+__")) {
-            // It may hold the rows' ids as well as their numbers, so it is not passed over.
-            throw ErrorCode.INVALID.error("Unknown column '" + name + "', which is the index of a pandas frame."
-                    + " Save the frame with index=False, or give its index a column's name.");
-        }
         if (position == null || position == AMBIGUOUS) {
             throw ErrorCode.INVALID.error("Unknown column '" + Values.abbreviate(name) + "'. Expected "
                     + columns.stream().map(Column::name).collect(Collectors.joining(", ")));

@@ -136,8 +136,7 @@ public record EnginePlans(
                 exchange, table, found.at(), plan, new EnginePaths(context.store(), table, snapshot.source(), allowed));
         boolean wantsRows = request.value("columns").isPresent() && !request.flag("estimate");
         if (wantsRows && (!few || rows > Selection.FEW_ROWS)) {
-            long fetches = Objects.requireNonNullElseGet(
-                    mostRows, () -> Math.max(Selection.FEW_ROWS, RowFiles.fetchesPerScan(context, table)));
+            long fetches = Objects.requireNonNullElseGet(mostRows, () -> RowFiles.fetchesPerScan(context, table));
             QueriedRows queried = new QueriedRows(reader, found.at(), filter, fetches, rows, memory);
             if (reply.sendRows(queried, request.array("columns"), loose)) {
                 use.notePlan(table, plan.indexes());

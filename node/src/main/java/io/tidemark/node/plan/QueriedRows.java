@@ -6,6 +6,7 @@ import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.engine.plan.RowFiles;
+import io.tidemark.engine.plan.Selection;
 import io.tidemark.engine.query.Query;
 import io.tidemark.format.schema.Column;
 import java.util.List;
@@ -48,10 +49,12 @@ record QueriedRows(TableReader reader, long at, Filter filter, long fetches, lon
     }
 
     private long mostRows(Query.Cost cost) {
-        long affordable =
-                Math.min(RowFiles.MOST_ROWS, cost.covered() ? RowFiles.COVERED_ROWS_PER_FETCH * fetches : fetches);
+        long affordable = Math.clamp(
+                cost.covered() ? RowFiles.COVERED_ROWS_PER_FETCH * fetches : fetches,
+                Selection.FEW_ROWS,
+                RowFiles.MOST_ROWS);
         if (cost.rows() > affordable
-                || cost.entries() > ENTRIES_PER_FETCH * fetches
+                || cost.entries() > ENTRIES_PER_FETCH * Math.max(fetches, Selection.FEW_ROWS)
                 || (!cost.covered() && ERROR_OF_ESTIMATES * cost.rows() > planned)) {
             throw new PlanReply.TooLarge();
         }
