@@ -4,7 +4,7 @@ from ._client import Client, Table
 from ._errors import TidemarkError
 from ._filter import Filter, where
 from ._index import Index, Page
-from ._match import Match, above, between, equals, is_null, one_of, prefix, through
+from ._match import Match, above, between, contains, equals, is_null, one_of, prefix, through
 from ._query import Query, Rows, descending
 from ._types import (
     BackupOutcome,
@@ -39,6 +39,7 @@ __all__ = [
     "Version",
     "above",
     "between",
+    "contains",
     "descending",
     "equals",
     "is_null",

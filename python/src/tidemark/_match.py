@@ -36,6 +36,11 @@ def prefix(start: object) -> Match:
     return Match({"prefix": start})
 
 
+def contains(part: object) -> Match:
+    """Text that has this anywhere in it. A lookup needs an index on trigrams."""
+    return Match({"contains": part})
+
+
 def between(start: object = None, end: object = None) -> Match:
     """The end is exclusive. None leaves that side open."""
     # The maximum of an empty column is such a value, and a deletion up to it must not take everything.

@@ -49,7 +49,13 @@ class QueriesLikeDuckDbTest {
             "flag,tags[]",
             "f,wide",
             "n,d --include txt,flag",
-            "born --include n,amount");
+            "born --include n,amount",
+            "attrs['ref']",
+            "n,sizes['1']",
+            "words(note)",
+            "n,words(note),flag",
+            "trigrams(lower(note))",
+            "flag,trigrams(note) --include note");
 
     private final Random random = new Random(SEED);
     private final RandomSql sql = new RandomSql(random);
@@ -86,6 +92,11 @@ class QueriesLikeDuckDbTest {
             site.shell.ok("delete t --column id --from 100 --to 130");
             duck.execute("delete from t where id >= 100 and id < 130");
             write(site, duck, 90, 110, "write t FILE");
+
+            table.indexes()
+                    .forEach(index -> assertThat(
+                                    table.index(index.name()).verify().exact())
+                            .isTrue());
 
             for (int i = 0; i < QUERIES; i++) {
                 boolean old = random.nextInt(4) == 0;

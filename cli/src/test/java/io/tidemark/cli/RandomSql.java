@@ -52,6 +52,8 @@ final class RandomSql {
             new Field("raw", "blob", "X''|X'00'|X'0001'|X'01'|X'7F'|X'80'|X'FF'", "X'0000'|X'FFFF'"));
 
     private static final Field TEXT = FIELDS.getFirst();
+    private static final List<String> NOTE_PIECES =
+            List.of("Ann", "ann", "a", " ", " ", "-", "É", "e\u0301", "\uD840\uDC00", "12", "😀", "Ж");
     private static final List<String> OPERATORS = List.of("=", "=", "=", "<>", "<", "<=", ">", ">=");
 
     /** As the command takes it, and as DuckDB does. */
@@ -75,7 +77,8 @@ final class RandomSql {
         return "id bigint, "
                 + FIELDS.stream()
                         .map(field -> field.name() + " " + field.type())
-                        .collect(Collectors.joining(", ")) + ", home struct(town varchar), tags varchar[]";
+                        .collect(Collectors.joining(", "))
+                + ", home struct(town varchar), tags varchar[], attrs map(varchar, varchar), sizes map(integer, integer), note varchar";
     }
 
     private static String forDuckDb(String sql) {
@@ -87,7 +90,22 @@ final class RandomSql {
                 Stream.generate(() -> cell(TEXT)).limit(random.nextInt(4)).collect(Collectors.joining(", ", "[", "]"));
         return "(" + id + ", " + FIELDS.stream().map(this::cell).collect(Collectors.joining(", ")) + ", "
                 + (random.nextInt(8) == 0 ? "null" : "{'town': " + cell(TEXT) + "}") + ", "
-                + (random.nextInt(8) == 0 ? "null" : tags) + ")";
+                + (random.nextInt(8) == 0 ? "null" : tags) + ", " + map(TEXT, "'ref'", "'it''s'") + ", "
+                + map(FIELDS.get(1), "1", "2") + ", "
+                + (random.nextInt(8) == 0 ? "null" : "'" + note(random.nextInt(6)) + "'") + ")";
+    }
+
+    private String map(Field values, String... keys) {
+        return random.nextInt(8) == 0
+                ? "null"
+                : Stream.of(keys)
+                        .filter(_ -> random.nextInt(4) > 0)
+                        .map(key -> key + ": " + cell(values))
+                        .collect(Collectors.joining(", ", "map {", "}"));
+    }
+
+    private String note(int pieces) {
+        return Stream.generate(() -> any(NOTE_PIECES)).limit(pieces).collect(Collectors.joining());
     }
 
     private String cell(Field field) {
@@ -120,7 +138,9 @@ final class RandomSql {
 
     /** A term that has one value in each row. */
     String term() {
-        return random.nextInt(5) == 0 ? any(List.of("home.town", "lower(txt)", "id")) : field().name();
+        return random.nextInt(5) == 0
+                ? any(List.of("home.town", "lower(txt)", "id", "attrs['ref']", "sizes[1]"))
+                : field().name();
     }
 
     private Field field() {
@@ -128,13 +148,26 @@ final class RandomSql {
     }
 
     private Text comparison() {
-        return switch (random.nextInt(12)) {
+        return switch (random.nextInt(17)) {
             case 0 -> {
                 // Unlike ours, DuckDB's negations are of one element.
                 String test = any(List.of(
                         " = " + value(TEXT), " >= " + value(TEXT), " IS NULL", " LIKE 'a%'", " BETWEEN 'a' AND 'b'"));
                 yield new Text("tags[]" + test, "coalesce(len(list_filter(tags, lambda x: x" + test + ")) > 0, false)");
             }
+            case 5 -> new Text(test(any(List.of("attrs['ref']", "attrs['it''s']")), TEXT, UnaryOperator.identity()));
+            case 6 -> new Text(test("sizes[1]", FIELDS.get(1), UnaryOperator.identity()));
+            case 7 -> {
+                String word = any(List.of("ann", "a", "é", "e\u0301", "12", "annann", "ж"));
+                String test = random.nextBoolean() ? " = '" + word + "'" : " LIKE '" + word + "%'";
+                yield new Text(
+                        "words(note)" + test,
+                        "coalesce(len(list_filter(regexp_extract_all(lower(note), '[\\pL\\pM\\p{Nd}]+'), lambda x: x"
+                                + test + ")) > 0, false)");
+            }
+            case 8, 9 ->
+                new Text("note" + any(List.of(" LIKE", " ILIKE", " NOT LIKE")) + " '%" + note(1 + random.nextInt(3))
+                        + "%'");
             case 1 -> new Text(test("home.town", TEXT, UnaryOperator.identity()));
             case 2 -> new Text(test("lower(txt)", TEXT, value -> value.toLowerCase(Locale.ROOT)));
             case 3 -> new Text("id" + any(List.of(" = ", " < ", " > ")) + random.nextInt(600));

@@ -52,6 +52,11 @@ public final class Match {
                 .set("through", jsonOf(Objects.requireNonNull(through))));
     }
 
+    /** Text that has this anywhere in it. A lookup needs an index on trigrams, and takes values for its earlier terms first. */
+    public static Match contains(Object part) {
+        return new Match(Json.object().set("contains", jsonOf(part)));
+    }
+
     public static Match isNull() {
         return new Match(Json.object().put("is_null", true));
     }

@@ -337,7 +337,8 @@ public final class Table {
     }
 
     TableSpec spec() {
-        TableSpec spec = Json.as(TableSpec.class, servers.json(Call.get(path + "/spec")));
+        TableSpec spec = Json.as(TableSpec.Published.class, servers.json(Call.get(path + "/spec")))
+                .whole();
         given.identify(spec.id(), spec.instant());
         return spec;
     }
@@ -354,7 +355,8 @@ public final class Table {
     }
 
     private TableSpec specForWriter(String knownId) {
-        return Json.as(TableSpec.class, writes.read(path + "/spec?known=" + Call.escape(knownId)));
+        return Json.as(TableSpec.Published.class, writes.read(path + "/spec?known=" + Call.escape(knownId)))
+                .whole();
     }
 
     private Call scanCall(Read read) {

@@ -71,7 +71,9 @@ final class DeltaHead implements SourceHead {
         Schema previous = state.schema();
         for (Commit commit : commits) {
             if (commit.version() > followed && commit.metadata() instanceof Commit.Metadata metadata) {
-                DeltaSchema columns = log.table().reading(metadata::columns);
+                DeltaSchema columns = log.table()
+                        .reading(metadata::columns)
+                        .atLevel(state.header().level());
                 Schema schema = columns.schema();
                 unreadableLately.addAll(columns.unreadable().keySet());
                 if (metadata.mapping().equals("none")) {
@@ -93,6 +95,21 @@ final class DeltaHead implements SourceHead {
      */
     @Override
     public SourceHead seenBy(TableState state) {
+        return atLevel(state.header().level()).seenAtItsLevelBy(state);
+    }
+
+    @Override
+    public DeltaHead atLevel(int level) {
+        DeltaSchema columns = latest.columns().atLevel(level);
+        return new DeltaHead(
+                log,
+                new DeltaLog.Latest(latest.commits(), latest.protocol(), latest.metadata(), columns),
+                commits,
+                names,
+                times);
+    }
+
+    private SourceHead seenAtItsLevelBy(TableState state) {
         Following following = Objects.requireNonNull(state.following());
         if (!(following.position() instanceof SourceSnapshot position)) {
             SortedMap<Long, Schema> first = new TreeMap<>(Map.of(current().id(), schema()));

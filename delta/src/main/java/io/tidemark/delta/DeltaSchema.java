@@ -26,19 +26,30 @@ final class DeltaSchema {
     private static final Pattern DECIMAL = Pattern.compile("decimal\\( *([0-9]{1,2}) *, *([0-9]{1,2}) *\\)");
     private static final int HIGHEST_ID = 2_000_000_000;
 
+    private final JsonNode struct;
     private final boolean mapped;
+    private final boolean withVariants;
     private final Map<Integer, String> storedNames = new TreeMap<>();
     private final Map<String, String> unreadable = new TreeMap<>();
     private final Map<Integer, String> paths = new HashMap<>();
     private final Schema schema;
 
-    private DeltaSchema(JsonNode struct, boolean mapped) {
+    private DeltaSchema(JsonNode struct, boolean mapped, boolean withVariants) {
+        this.struct = struct;
+        this.withVariants = withVariants;
         this.mapped = mapped;
         this.schema = new Schema(fieldsOf(struct, ROOT_ID, ""), List.of());
     }
 
     static DeltaSchema parse(String json, boolean mapped) {
-        return new DeltaSchema(DeltaJson.read(json, JsonNode.class), mapped);
+        return new DeltaSchema(DeltaJson.read(json, JsonNode.class), mapped, true);
+    }
+
+    /** As a table of that feature level can have it. */
+    DeltaSchema atLevel(int level) {
+        return level >= Column.VARIANT_LEVEL || schema.columns().stream().noneMatch(Column::holdsVariant)
+                ? this
+                : new DeltaSchema(struct, mapped, false);
     }
 
     /** Delta ignores case. */
@@ -83,6 +94,9 @@ final class DeltaSchema {
         }
         if (paths.put(id, path) instanceof String other) {
             throw new IllegalArgumentException("its fields '" + other + "' and '" + path + "' cannot be told apart");
+        }
+        if (withVariants && type.asText().equals("variant")) {
+            return Optional.of(new Column(id, name, Type.Primitive.STRING, false).asVariant(true));
         }
         Optional<Type> ours = switch (type.path("type").asText()) {
             case "struct" ->

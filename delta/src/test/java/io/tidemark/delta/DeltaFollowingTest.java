@@ -489,7 +489,7 @@ class DeltaFollowingTest {
 
     @ParameterizedTest
     @CsvSource({
-        "scan.time, variant, false",
+        "scan.time, interval, false",
         "scan, variant, false",
         "scan, integer, false",
         "scan, variant, true",

@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -266,14 +267,28 @@ class DeltaSparkTest {
     }
 
     @Test
-    void aVariantFailsOnlyTheReadsThatNeedIt() {
-        sql("CREATE TABLE $ USING delta AS SELECT 1 AS id, named_struct('n', 1, 'body', parse_json('{}')) AS event");
+    void aVariantIsReadAsJsonAndItsFieldsAreIndexed() {
+        String event = "named_struct('n', 1, 'body', parse_json('%s'))";
+        sql("CREATE TABLE $ USING delta AS SELECT 1 AS id, " + event.formatted("{\"ref\": \"R1\", \"a\": [1.50, null]}")
+                + " AS event");
         follow();
         index("id");
+        cluster.client
+                .table(name)
+                .createIndex(IndexDefinition.of("ref", "event.body['ref']"))
+                .awaitReady();
+        sql("INSERT INTO $ VALUES (2, " + event.formatted("{\"ref\": 7}") + "), (3, " + event.formatted("[]")
+                + "), (4, null)");
         assertThat(ids("id", 1L)).containsExactly(1);
-        assertThatThrownBy(() -> rows(Read.latest())).hasMessageContainingAll("'event.body'", "variant");
-        assertThat(cluster.scan(name, Read.latest().columns("event.n"))).containsExactly(List.of("1"));
-        assertExact("id");
+        assertThat(List.of(ids("ref", "R1"), ids("ref", "7"))).containsExactly(List.of(1), List.of(2));
+        assertThat(cluster.scan(name, Read.latest().columns("event.body")))
+                .containsExactlyInAnyOrder(
+                        List.of("{\"a\":[1.5,null],\"ref\":\"R1\"}"),
+                        List.of("{\"ref\":7}"),
+                        List.of("[]"),
+                        Collections.singletonList(null));
+        assertThat(rows(Read.latest())).hasSize(4);
+        assertExact("ref");
     }
 
     @Test

@@ -38,6 +38,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -220,15 +221,16 @@ class FollowTest {
     }
 
     @Test
-    void aColumnThatCannotBeReadFailsOnlyTheReadsThatNeedIt() {
+    void aNewVariantIsNullInOlderRows() {
         create(3);
         append(0, 10, "north");
         follow();
         source.updateSchema().addColumn("odd", Types.VariantType.get()).commit();
         assertThat(lookUp("id", 1, Read.latest().columns("code"))).containsExactly(List.of("c1"));
-        assertFails(ErrorCode.INVALID, "variant", () -> lookUp("id", 1, Read.latest()));
-        assertFails(
-                ErrorCode.INVALID, "odd", () -> lookUp("id", 1, Read.latest().columns("odd")));
+        assertThat(lookUp("id", 1, Read.latest()))
+                .singleElement()
+                .satisfies(row -> assertThat(row.getLast()).isNull());
+        assertThat(lookUp("id", 1, Read.latest().columns("odd"))).containsExactly(Collections.singletonList(null));
         assertThat(index("id").verify().exact()).isTrue();
         source.updateSchema().deleteColumn("odd").commit();
         check();

@@ -3,6 +3,7 @@ package io.tidemark.interop;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.IndexDefinition;
 import io.tidemark.client.Match;
 import io.tidemark.client.Read;
 import io.tidemark.client.Rows;
@@ -16,11 +17,19 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.parquet.GenericParquetWriter;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.DataWriter;
+import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.StructType;
+import org.apache.iceberg.variants.ShreddedObject;
+import org.apache.iceberg.variants.Variant;
+import org.apache.iceberg.variants.VariantMetadata;
+import org.apache.iceberg.variants.Variants;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,8 +92,37 @@ class FollowedTermsTest {
                 }
                 assertThat(table.index("upper_no_spaces_to_postcode").verify().exact())
                         .isTrue();
+
+                assertVariantIsIndexed(source, cluster);
             }
         }
+    }
+
+    private static void assertVariantIsIndexed(Table source, TestCluster cluster) throws Exception {
+        source.updateProperties().set("format-version", "3").commit();
+        source.updateSchema().addColumn("body", Types.VariantType.get()).commit();
+        Schema written = source.schema().select("body");
+        VariantMetadata names = Variants.metadata("ref");
+        ShreddedObject body = Variants.object(names);
+        body.put("ref", Variants.of("R1"));
+        DataWriter<org.apache.iceberg.data.Record> writer = Parquet.writeData(
+                        source.io().newOutputFile(source.locationProvider().newDataLocation("variant.parquet")))
+                .schema(written)
+                .withSpec(source.spec())
+                .createWriterFunc(GenericParquetWriter::create)
+                .build();
+        try (writer) {
+            writer.write(GenericRecord.create(written).copy("body", Variant.of(names, body)));
+        }
+        source.newAppend().appendFile(writer.toDataFile()).commit();
+
+        var table = cluster.client.table("trips");
+        assertThat(cluster.scan("trips")).hasSize(13);
+        table.createIndex(IndexDefinition.of("ref", "body['ref']")).awaitReady();
+        source.updateSchema().renameColumn("body", "payload").commit();
+        assertThat(cluster.command("query", "trips", "payload['ref'] = 'R1'", "--columns", "payload"))
+                .contains("{\"ref\":\"R1\"}", "1 row ");
+        assertThat(table.index("ref").verify().exact()).isTrue();
     }
 
     /** The other two rows keep the file's bounds from ruling it out. */

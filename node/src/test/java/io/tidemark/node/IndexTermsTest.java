@@ -3,6 +3,7 @@ package io.tidemark.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.iceberg.metadata.Json;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -180,6 +181,72 @@ class IndexTermsTest {
                                         .invalid())
                         .contains(cause));
         assertThat(table.get("/rows?columns=codes%5B%5D").invalid()).contains("Name the list");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sorted", "hash"})
+    void wordsTrigramsAndAMapsValueAreBuiltAndThenWritten(String layout) {
+        Api table = server.createTable(
+                "texts_" + layout,
+                "'key': ['id']",
+                "id string",
+                "depot int",
+                "name string",
+                "attrs map<string,string>");
+        write(
+                table,
+                "{'id': 'a', 'depot': 1, 'name': 'Zoë SMITH-Jones, Smith', 'attrs': {'ref': 'R1'}}",
+                "{'id': 'b', 'depot': 1, 'attrs': {}}",
+                "{'id': 'c', 'name': 'mit ith'}");
+        Map<String, List<String>> indexes = Map.of(
+                "words", List.of("words(name)"),
+                "parts", List.of("trigrams(lower(name))"),
+                "pair", List.of("depot", "trigrams(name)"),
+                "ref", List.of("lower(attrs['ref'])"));
+        indexes.forEach((name, terms) -> {
+            table.tagged()
+                    .postExactly(
+                            "/indexes",
+                            Json.object()
+                                    .put("name", name)
+                                    .put("layout", layout)
+                                    .putPOJO("columns", terms)
+                                    .toString())
+                    .ok();
+            assertThat(table.awaitOutcome(name).get("columns").valueStream().map(JsonNode::asText))
+                    .isEqualTo(terms);
+        });
+        write(table, "{'id': 'd', 'depot': 2, 'name': 'Goldsmith zoe', 'attrs': {'other': 'x', 'ref': 'r1'}}");
+
+        assertExact(table, indexes.keySet().toArray(String[]::new));
+        assertThat(table.lookup("words", "{'equals': 'Smith,'}").column("id")).containsExactly("a");
+        assertThat(table.lookup("words", "{'in': ['ZOË', 'jones']}").column("id"))
+                .containsExactly("a");
+        assertThat(table.lookup("words", "{'equals': 'smith jones'}").invalid()).contains("2 words");
+        assertThat(table.lookup("parts", "{'contains': 'MITH'}").column("id")).containsExactly("a", "d");
+        assertThat(table.lookup("parts", "{'contains': 'oË ', 'count': true}")
+                        .ok()
+                        .get("count")
+                        .asInt())
+                .isOne();
+        assertThat(table.lookup("pair", "{'contains': [2, 'mith']}").column("id"))
+                .containsExactly("d");
+        assertThat(table.lookup("parts", "{'contains': 'oë'}").invalid()).contains("three characters");
+        assertThat(table.lookup("parts", "{'equals': 'mit'}").invalid()).contains("only contains");
+        assertThat(table.lookup("words", "{'contains': 'mit'}").invalid()).contains("trigrams(x)");
+        assertThat(table.lookup("ref", "{'equals': 'R1'}").column("id")).containsExactly("a", "d");
+        if (layout.equals("sorted")) {
+            assertThat(table.lookup("words", "{'prefix': 'ZO'}").column("id")).containsExactly("a", "d");
+            assertThat(table.lookup("pair", "{'equals': [1]}").column("id")).containsExactly("a", "b");
+            assertThat(table.lookup("ref", "{'is_null': true}").column("id")).containsExactly("b", "c");
+        }
+        assertThat(table.get("/spec").ok().get("indexes"))
+                .as("those that a writer of 0.5.0 sees")
+                .isEmpty();
+
+        table.post("/deletes", "{'request_id': 'r', 'column': 'words(name)', 'equals': 'smith'}")
+                .ok();
+        assertThat(table.get("/rows").column("id")).containsExactly("b", "c", "d");
     }
 
     private static Api parcels(String name) {

@@ -108,8 +108,9 @@ final class CreateIndex extends TableBoundCommand {
     }
 
     private static String inName(String term) {
-        return term.replaceFirst("^((?:upper|lower|no_spaces)\\(.*?)\\)+$", "$1")
+        return term.replaceFirst("^((?:upper|lower|no_spaces|words|trigrams)\\(.*?)\\)+$", "$1")
                 .replace("[]", "")
+                .replaceAll("\\['?(.*?)'?\\]$", "_$1")
                 .replaceAll("[^A-Za-z0-9_-]", "_");
     }
 

@@ -42,13 +42,19 @@ public final class MatchOptions {
     @Option(names = "--to", paramLabel = "VALUE", description = "Rows before this value.")
     private @Nullable String to;
 
+    @Option(
+            names = "--contains",
+            paramLabel = "TEXT",
+            description = "Rows that have this anywhere, in an index on trigrams.")
+    private @Nullable String contains;
+
     @Option(names = "--null", description = "Rows with no value.")
     private boolean isNull;
 
     private @Nullable Boolean severalColumns;
 
     public boolean anyGiven() {
-        return valuesFile != null || prefix != null || from != null || to != null || isNull;
+        return valuesFile != null || prefix != null || contains != null || from != null || to != null || isNull;
     }
 
     public Match match(
@@ -69,11 +75,15 @@ public final class MatchOptions {
             given.add(Match.range(
                     from == null ? null : value(from, columnNames), to == null ? null : value(to, columnNames)));
         }
+        if (contains != null) {
+            given.add(Match.contains(value(contains, columnNames)));
+        }
         if (isNull) {
             given.add(Match.isNull());
         }
         if (given.size() != 1) {
-            throw ErrorCode.INVALID.error("Give one condition: values, --prefix, --from and --to, or --null");
+            throw ErrorCode.INVALID.error(
+                    "Give one condition: values, --prefix, --contains, --from and --to, or --null");
         }
         return given.getFirst();
     }

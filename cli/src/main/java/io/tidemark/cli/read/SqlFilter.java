@@ -46,6 +46,9 @@ import net.sf.jsqlparser.schema.Column;
 public final class SqlFilter {
     private static final Set<String> TYPED_TEXT = Set.of("DATE", "TIMESTAMP", "TIMESTAMPTZ", "UUID");
 
+    private static final String PATTERNS =
+            "a pattern may be 'text', 'text%' or '%text%'. For % and _ themselves, use ESCAPE.";
+
     private SqlFilter() {}
 
     public static Filter parse(String sql) {
@@ -89,6 +92,12 @@ public final class SqlFilter {
                 Filter.of(
                         termOf(argumentsOf(call).getFirst()),
                         Match.prefix(valueOf(argumentsOf(call).getLast())));
+            case Function call
+            when call.getName().equalsIgnoreCase("contains")
+                    && argumentsOf(call).size() == 2 ->
+                Filter.of(
+                        termOf(argumentsOf(call).getFirst()),
+                        Match.contains(valueOf(argumentsOf(call).getLast())));
             case BooleanValue constant -> constant.getValue() ? Filter.and() : Filter.or();
             case Column column -> Filter.of(termOf(column), Match.equalTo(new RawValue("true")));
             default ->
@@ -148,24 +157,29 @@ public final class SqlFilter {
             throw invalid(like, "ESCAPE takes one character");
         }
         StringBuilder text = new StringBuilder();
+        boolean openStart = false;
         boolean openEnd = false;
         for (int i = 0; i < pattern.length(); i++) {
             char next = pattern.charAt(i);
             boolean escaped = escape.indexOf(next) == 0;
             if (!escaped && next == '%') {
-                openEnd = true;
+                openStart |= text.isEmpty();
+                openEnd = !text.isEmpty();
             } else if (openEnd || (escaped ? ++i == pattern.length() : next == '_')) {
-                throw invalid(
-                        like,
-                        "a pattern may have % only at its end, and no _. For those characters themselves, use ESCAPE.");
+                throw invalid(like, PATTERNS);
             } else {
                 text.append(pattern.charAt(i));
             }
         }
+        if (openStart && !openEnd && !text.isEmpty()) {
+            throw invalid(like, PATTERNS);
+        }
         String term = termOf(like.getLeftExpression());
         return Filter.of(
-                ignoresCase && !term.startsWith("lower(") ? "lower(" + term + ")" : term,
-                openEnd ? Match.prefix(text.toString()) : Match.equalTo(text.toString()));
+                ignoresCase && !term.matches("(?s)(lower|words)\\(.*") ? "lower(" + term + ")" : term,
+                openStart && openEnd
+                        ? Match.contains(text.toString())
+                        : openStart || openEnd ? Match.prefix(text.toString()) : Match.equalTo(text.toString()));
     }
 
     private static boolean isTerm(Expression sql) {
@@ -176,12 +190,27 @@ public final class SqlFilter {
     private static String termOf(Expression sql) {
         return switch (bare(sql)) {
             case Column column when column.getArrayConstructor() == null -> nameOf(column);
+            case Column map
+            when map.getArrayConstructor().getExpressions().size() == 1 ->
+                keyed(nameOf(map), map.getArrayConstructor().getExpressions().getFirst());
+            case ArrayExpression map
+            when map.getIndexExpression() != null -> keyed(termOf(map.getObjExpression()), map.getIndexExpression());
             case Function call
             when argumentsOf(call).size() == 1 ->
                 call.getName().toLowerCase(Locale.ROOT) + "("
                         + termOf(argumentsOf(call).getFirst()) + ")";
             default -> throw invalid(sql, "expected a column, or a function of one");
         };
+    }
+
+    private static String keyed(String map, Expression key) {
+        String text = key instanceof LongValue number
+                ? number.getStringValue()
+                : valueOf(key) instanceof String given ? given : null;
+        if (text == null) {
+            throw invalid(key, "expected a key in single quotes");
+        }
+        return map + "['" + text.replace("'", "''") + "']";
     }
 
     private static String nameOf(Column column) {

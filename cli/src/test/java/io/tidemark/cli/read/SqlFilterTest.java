@@ -27,6 +27,8 @@ class SqlFilterTest {
             LOWER(a.b.c) like 'x%'          | {"prefix":"x","column":"lower(a.b.c)"}
             "order by" = 'a'' or ''1''=''1' | {"equals":"a' or '1'='1","column":"order by"}
             status = 'a\\' and value = 'x''y' | {"and":[{"equals":"a\\\\","column":"status"},{"equals":"x'y","column":"value"}]}
+            m['it''s'] like '%%x%'          | {"contains":"x","column":"m['it''s']"}
+            words(a.m[7]) = 'x'             | {"equals":"x","column":"words(a.m['7'])"}
             .5 >= a                         | {"from":null,"through":0.5,"column":"a"}
             a = 12345678901234567890.10     | {"equals":12345678901234567890.10,"column":"a"}
             """)
@@ -43,7 +45,7 @@ class SqlFilterTest {
             a = 1 and b = c            | character 15, c: expected a number
             a = null                   | Use IS NULL
             a + 1 = 2                  | a + 1: expected a column
-            a like 'x%y'               | only at its end
+            a like 'x%y'               | a pattern may be
             a in (select b from t)     | a filter has
             lower(distinct a) = 'x'    | expected a column
             """)

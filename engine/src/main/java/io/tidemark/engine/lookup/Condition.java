@@ -30,6 +30,9 @@ public sealed interface Condition {
         }
     }
 
+    /** For one term of text, which has this anywhere in it. No range of keys says that, so only a filter takes it. */
+    record Contains(String text) implements Condition {}
+
     record IsNull() implements Condition {}
 
     /** Ranges of encoded keys, in any order. A hash index takes only {@link KeyRange#exactly}. */

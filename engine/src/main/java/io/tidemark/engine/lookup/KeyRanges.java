@@ -45,6 +45,8 @@ public record KeyRanges(List<KeyRange> ranges) {
             }
             case Condition.Prefix prefix -> List.of(encoder.prefix(terms.applyTo(prefix.leading())));
             case Condition.Range range -> between(range, terms, encoder);
+            case Condition.Contains _ ->
+                throw new IllegalArgumentException("Only a query can search for a part of a text");
             case Condition.IsNull _ -> List.of(encoder.isNull());
             case Condition.Encoded encoded -> encoded.ranges();
         };

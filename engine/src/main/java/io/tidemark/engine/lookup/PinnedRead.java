@@ -137,7 +137,7 @@ public final class PinnedRead {
     }
 
     /** In address order. */
-    public RowStream scan(LongPredicate files, List<Column> columns, long after, long limit) {
+    public RowStream scan(LongPredicate files, @Nullable Sieve sieve, List<Column> columns, long after, long limit) {
         return open(
                 List.of(),
                 columns,
@@ -145,6 +145,7 @@ public final class PinnedRead {
                 (now, place, room) -> Scan.rows(
                         reader.wholeFiles(now, place.instant()),
                         files,
+                        sieve,
                         columns,
                         place.lastAddress(),
                         limit,
@@ -236,7 +237,8 @@ public final class PinnedRead {
                 .allMatch(probe -> now.indexes().get(probe.index().id()) instanceof Index index && index.ready());
     }
 
-    private void checkUnits(List<Column> columns) {
+    /** For columns that a {@link Sieve} reads. */
+    public void checkUnits(List<Column> columns) {
         reader.timeUnits().checkRead(state, first.instant(), columns.stream());
     }
 

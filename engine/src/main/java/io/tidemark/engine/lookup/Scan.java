@@ -17,13 +17,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Reads every live row of a view, file by file, with no index. */
+/** Reads the live rows of a view, file by file, with no index. */
 final class Scan implements ReadAhead.Reads {
     private static final int FILES_AHEAD = 4;
+    private static final Object[] NO_VALUES = {};
 
     private final TableView view;
+    private final @Nullable Sieve sieve;
     private final List<Column> columns;
     private final long after;
     private final ReadRoom answer;
@@ -36,12 +39,14 @@ final class Scan implements ReadAhead.Reads {
     private Scan(
             TableView view,
             LongPredicate among,
+            @Nullable Sieve sieve,
             List<Column> columns,
             long after,
             long limit,
             ReadRoom answer,
             ReadTrace trace) {
         this.view = view;
+        this.sieve = sieve;
         this.columns = columns;
         this.after = after;
         this.answer = answer;
@@ -63,10 +68,22 @@ final class Scan implements ReadAhead.Reads {
             long limit,
             ReadRoom answer,
             ReadTrace trace) {
+        return rows(view, files, null, columns, after, limit, answer, trace);
+    }
+
+    static Iterator<Row> rows(
+            TableView view,
+            LongPredicate files,
+            @Nullable Sieve sieve,
+            List<Column> columns,
+            long after,
+            long limit,
+            ReadRoom answer,
+            ReadTrace trace) {
         return new ReadAhead(
                 view.readers().scheduler(),
                 answer.frugal() ? 0 : FILES_AHEAD,
-                new Scan(view, files, columns, after, limit, answer, trace));
+                new Scan(view, files, sieve, columns, after, limit, answer, trace));
     }
 
     @Override
@@ -93,27 +110,51 @@ final class Scan implements ReadAhead.Reads {
 
     private Iterator<Row> read(DataFile file, RoaringBitmap dead) {
         trace.scannedFile(() -> "Scanned " + file.source().location());
+        RoaringBitmap wanted = wantedOf(file, dead);
         ReadRoom pages = answer.part();
-        Iterator<Object[]> stored = columns.isEmpty()
-                ? Collections.nCopies(file.rows(), new Object[0]).iterator()
-                : view.readers().parquet().open(file.source()).rowsSkipping(columns, dead::contains, pages);
+        Iterator<Object[]> stored = columns.isEmpty() || wanted.isEmpty()
+                ? null
+                : view.readers()
+                        .parquet()
+                        .open(file.source())
+                        .rowsSkipping(
+                                columns,
+                                sieve == null ? dead::contains : position -> !wanted.contains(position),
+                                pages);
+        IntIterator positions = wanted.getIntIterator();
         Iterator<Row> live = new Lookahead<>() {
-            private int position = -1;
+            private int rowsRead;
 
             @Override
             protected @Nullable Row read() {
-                while (stored.hasNext()) {
-                    Object[] values = stored.next();
-                    long address = Address.of(file.id(), ++position);
-                    if (address > after && !dead.contains(position)) {
-                        return new Row(address, values);
-                    }
+                // Reading to the end notices columns that disagree on their rows.
+                int position = positions.hasNext() ? positions.next() : file.rows();
+                Object[] values = NO_VALUES;
+                for (; stored != null && rowsRead <= position && stored.hasNext(); rowsRead++) {
+                    values = stored.next();
                 }
-                pages.close();
-                return null;
+                if (position == file.rows()) {
+                    pages.close();
+                    return null;
+                }
+                return new Row(Address.of(file.id(), position), values);
             }
         };
         // Asking now fetches the first rows while earlier files are still being passed on.
         return live.hasNext() ? live : Collections.emptyIterator();
+    }
+
+    private RoaringBitmap wantedOf(DataFile file, RoaringBitmap dead) {
+        RoaringBitmap wanted = RoaringBitmap.bitmapOfRange(0, file.rows());
+        if (sieve != null) {
+            try (ReadRoom room = answer.part()) {
+                wanted = sieve.wantedOf(view.readers().parquet().open(file.source()), file.rows(), dead, room);
+            }
+        }
+        wanted.andNot(dead);
+        if (file.id() == Address.fileId(after)) {
+            wanted.remove(0L, Address.position(after) + 1L);
+        }
+        return wanted;
     }
 }

@@ -54,9 +54,12 @@ public sealed interface Filter {
             return term.fields().getFirst();
         }
 
-        /** As keys of its term alone. */
+        /** As keys of its term alone. Those of {@code contains} are all but null. */
         public KeyRanges ranges() {
-            return KeyRanges.of(condition, field().name(), new IndexSpec(0, Layout.SORTED, term, null));
+            return KeyRanges.of(
+                    condition instanceof Condition.Contains ? new Condition.Range(null, null) : condition,
+                    field().name(),
+                    new IndexSpec(0, Layout.SORTED, term, null));
         }
     }
 

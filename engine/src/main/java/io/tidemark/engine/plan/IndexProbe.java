@@ -3,7 +3,10 @@ package io.tidemark.engine.plan;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.KeyRanges;
 import io.tidemark.engine.plan.Filter.Comparison;
+import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.key.TextFunction;
+import io.tidemark.format.key.TextParts;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
@@ -43,6 +46,14 @@ public record IndexProbe(IndexSpec index, List<Comparison> equalities, List<Comp
 
     /** Uses equalities on the index's first terms, as far as their keys fit, then the other comparisons on the next one. */
     public static Optional<IndexProbe> of(IndexSpec index, List<Comparison> comparisons, long mostBytes) {
+        return Optional.of(longest(index, comparisons, mostBytes))
+                .filter(probe -> index.layout() == Layout.HASH
+                        ? probe.isEquality()
+                        : !probe.answered().isEmpty());
+    }
+
+    /** The same, even if the index cannot answer it. */
+    public static IndexProbe longest(IndexSpec index, List<Comparison> comparisons, long mostBytes) {
         List<Comparison> equalities = new ArrayList<>();
         IndexProbe best = new IndexProbe(index, List.of(), List.of());
         for (int term = 0; term < index.terms().size() && best.equalities.size() == term; term++) {
@@ -63,10 +74,7 @@ public record IndexProbe(IndexSpec index, List<Comparison> equalities, List<Comp
                 best = bounded;
             }
         }
-        return Optional.of(best)
-                .filter(probe -> index.layout() == Layout.HASH
-                        ? probe.isEquality()
-                        : !probe.answered().isEmpty());
+        return best;
     }
 
     private static Stream<Comparison> comparisonsOn(IndexTerms terms, int place, List<Comparison> comparisons) {
@@ -78,6 +86,7 @@ public record IndexProbe(IndexSpec index, List<Comparison> equalities, List<Comp
         }
         // A function turns equal texts into equal ones and a prefix into a prefix, but keeps no order.
         return comparisons.stream()
+                .filter(one -> !term.isTrigrams(0) && !(one.condition() instanceof Condition.Contains))
                 .filter(one -> one.condition() instanceof Condition.Range
                         ? isSame(one.term(), term)
                         : isOfSameField(one.term(), term) && term.extendsFunctionsOf(one.term()));
@@ -92,6 +101,7 @@ public record IndexProbe(IndexSpec index, List<Comparison> equalities, List<Comp
         Column field = one.fields().getFirst();
         Column its = other.fields().getFirst();
         return field.id() == its.id()
+                && one.keys().equals(other.keys())
                 && Following.indexed(field).type().equals(Following.indexed(its).type());
     }
 
@@ -173,6 +183,31 @@ public record IndexProbe(IndexSpec index, List<Comparison> equalities, List<Comp
         return new Condition.Encoded(ranges);
     }
 
+    /** The trigrams that every row has which meets the comparison, if they come next in the index. */
+    public List<Object> trigramsOf(Comparison comparison) {
+        int place = equalities.size();
+        if (!(comparison.condition() instanceof Condition.Contains part)
+                || isEquality()
+                || !index.terms().isTrigrams(place)
+                || (index.layout() == Layout.HASH && place < index.terms().size() - 1)) {
+            return List.of();
+        }
+        IndexTerms text = index.terms().term(place).withoutTrigrams();
+        return isOfSameField(comparison.term(), text) && text.extendsFunctionsOf(comparison.term())
+                ? TextParts.of(TextFunction.TRIGRAMS, text.mapped(0, part.text())).stream()
+                        .distinct()
+                        .toList()
+                : List.of();
+    }
+
+    /** Its equalities, and then one of its {@link #trigramsOf trigrams}. */
+    public Condition followedBy(Object trigram) {
+        KeyEncoder encoder = index.terms().encoder();
+        return new Condition.Encoded(leads(equalities.size()).stream()
+                .flatMap(lead -> encoder.leading(append(index.terms().applyTo(lead), trigram)).stream())
+                .toList());
+    }
+
     /** The keys in which a term has this stored value. Each term before it must have an equality of one value, not null. */
     public KeyRange having(int place, @Nullable Object value) {
         @Nullable Object[] lead = leads(place).getFirst();
@@ -223,7 +258,7 @@ public record IndexProbe(IndexSpec index, List<Comparison> equalities, List<Comp
     private @Nullable Object[] append(@Nullable Object[] values, @Nullable Object value) {
         @Nullable Object[] longer = Arrays.copyOf(values, values.length + 1);
         longer[values.length] = value instanceof Integer narrow
-                        && index.terms().fields().get(values.length).type() == Type.Primitive.LONG
+                        && index.terms().values().get(values.length).type() == Type.Primitive.LONG
                 ? (Object) narrow.longValue()
                 : value;
         return longer;

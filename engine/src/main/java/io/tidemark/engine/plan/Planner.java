@@ -230,7 +230,8 @@ public final class Planner {
             if (!indexed
                     && state.following() == null
                     && condition.term().plain()
-                    && !(condition.condition() instanceof Condition.IsNull)) {
+                    && !(condition.condition() instanceof Condition.IsNull
+                            || condition.condition() instanceof Condition.Contains)) {
                 Set<Long> admitted = new FileStatistics(reader, state)
                         .admitting(
                                 filesOf(selection).map(DataFile::id).toList(),

@@ -9,6 +9,7 @@ import io.tidemark.engine.plan.Filter;
 import io.tidemark.engine.plan.Filter.Comparison;
 import io.tidemark.engine.plan.IndexProbe;
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.key.TextParts;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.state.Index;
@@ -32,6 +33,8 @@ final class IndexChoice {
     private static final int FEW_ALTERNATIVES = 16;
 
     private static final int FEW_KEYS = 16;
+    private static final int MOST_TRIGRAMS = 16;
+    private static final double LEAST_SHARE_OF_A_TRIGRAM = 0.2;
 
     private static final int MOST_FEW_ROWS = 64;
     private static final int COST_OF_A_WHOLE_ENTRY = 16;
@@ -118,6 +121,13 @@ final class IndexChoice {
                 .limit(carefully ? Long.MAX_VALUE : 1)
                 .map(one -> narrowing(one.getKey(), one.getValue()))
                 .collect(Collectors.toCollection(ArrayList::new));
+        for (Comparison text : own) {
+            if (text.condition() instanceof Condition.Contains) {
+                readyIndexes()
+                        .forEach(index ->
+                                byTrigrams(index, text, known, carefully).ifPresent(options::add));
+            }
+        }
         for (Filter part : parts) {
             if (part instanceof Filter.AnyOf any && (carefully || options.isEmpty())) {
                 united(any, known, carefully && any.alternatives().size() <= FEW_ALTERNATIVES)
@@ -125,6 +135,65 @@ final class IndexChoice {
             }
         }
         return options;
+    }
+
+    /** Its rows have the rarest of the text's trigrams, and must still be tested. */
+    private Optional<Narrowing> byTrigrams(Index index, Comparison text, List<Comparison> known, boolean carefully) {
+        IndexProbe lead = IndexProbe.longest(index.spec(), known, (roomForKeys - keyBytes) / MOST_TRIGRAMS);
+        List<Object> all = lead.trigramsOf(text);
+        if (all.isEmpty()) {
+            return Optional.empty();
+        }
+        int count = Math.min(all.size(), carefully ? MOST_TRIGRAMS : TextParts.TRIGRAM);
+        keyBytes += count * lead.heapBytes();
+        memory.forSearch(keyBytes);
+        Set<Filter> answered = union(Set.copyOf(lead.answered()), Set.of(text));
+        List<Narrowing> trigrams = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            Probe probe = new Probe(index, lead.followedBy(all.get((int)
+                    ((long) i * (all.size() - 1) / Math.max(1, count - 1)))));
+            trigrams.add(new Narrowing(probe, answered, Set.copyOf(lead.proven()), once(() -> read.estimate(probe))));
+        }
+        if (count > 1 && !carefully) {
+            Narrowing first = trigrams.getFirst();
+            return Optional.of(new Narrowing(
+                    new AddressSearch.Intersection(
+                            trigrams.stream().map(Narrowing::search).toList()),
+                    answered,
+                    first.provenInCompany(),
+                    first.rows()));
+        }
+        sortByRows(trigrams);
+        Narrowing best = trigrams.getFirst();
+        for (Narrowing further : trigrams.subList(1, count)) {
+            // A text's trigrams are far from independent.
+            Narrowing both =
+                    intersected(best, further, Math.max(LEAST_SHARE_OF_A_TRIGRAM, Math.sqrt(shareOf(further))));
+            if (best.rows().getAsLong() > fewRows() / 4
+                    && further.rows().getAsLong()
+                            < costOfFetches(best, text, List.of()) - costOfFetches(both, text, List.of())) {
+                best = both;
+            }
+        }
+        return Optional.of(best);
+    }
+
+    private void sortByRows(List<Narrowing> options) {
+        if (options.size() > 1) {
+            read.reader()
+                    .context()
+                    .scheduler()
+                    .map(
+                            options,
+                            Math.min(options.size(), MOST_TRIGRAMS),
+                            option -> option.rows().getAsLong());
+            options.sort(Comparator.comparingLong(option -> option.rows().getAsLong()));
+        }
+    }
+
+    /** Of the table's rows. */
+    private double shareOf(Narrowing narrowing) {
+        return Math.min(1, (double) narrowing.rows().getAsLong() / rowsOfTable());
     }
 
     private Optional<Narrowing> united(Filter.AnyOf any, List<Comparison> around, boolean carefully) {
@@ -195,18 +264,14 @@ final class IndexChoice {
                     .filter(option -> makesNeedless(option, all.getFirst()))
                     .findFirst();
         }
-        read.reader()
-                .context()
-                .scheduler()
-                .map(options, options.size(), option -> option.rows().getAsLong());
-        options.sort(Comparator.comparingLong(option -> option.rows().getAsLong()));
+        sortByRows(options);
         options.forEach(option -> read.explain(() -> "The index " + Narrowing.describe(option.search()) + " has about "
                 + option.rows().getAsLong() + " entries for the filter"));
         Narrowing best = options.getFirst();
         double cost = best.rows().getAsLong() + costOfFetches(best, filter, columns);
         for (Narrowing further : options.subList(1, options.size())) {
             if (best.rows().getAsLong() > fewRows() / 4 && !best.answered().containsAll(further.answered())) {
-                Narrowing both = intersected(best, further);
+                Narrowing both = intersected(best, further, shareOf(further));
                 double withIt = cost
                         - costOfFetches(best, filter, columns)
                         + further.rows().getAsLong()
@@ -243,14 +308,14 @@ final class IndexChoice {
                                 4 * rowsOfTable() / Math.max(1, rows), LEAST_COST_OF_A_FETCH, MOST_COST_OF_A_FETCH);
     }
 
-    /** It takes the two for independent. */
-    private Narrowing intersected(Narrowing first, Narrowing second) {
+    /** @param share of the first's rows that the second likely has too */
+    private Narrowing intersected(Narrowing first, Narrowing second, double share) {
         List<AddressSearch> parts = new ArrayList<>(
                 first.search() instanceof AddressSearch.Intersection earlier
                         ? earlier.parts()
                         : List.of(first.search()));
         parts.add(second.search());
-        double share = Math.min(1, (double) second.rows().getAsLong() / rowsOfTable());
+
         long rows = (long) Math.ceil(first.rows().getAsLong() * share);
         return new Narrowing(
                 new AddressSearch.Intersection(parts),

@@ -207,7 +207,7 @@ final class IndexWalk implements Streams.Sequel {
     }
 
     private @Nullable Object valueOf(Row row) {
-        return row.values()[columns.indexOf(path.order().term().fields().getFirst())];
+        return TermValue.of(path.order().term(), columns).in(row);
     }
 
     private void closeEntries() {

@@ -9,7 +9,6 @@ import io.tidemark.format.schema.Schema;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 
 /**
  * Indexes that find every row of a filter, and perhaps others.
@@ -46,6 +45,7 @@ record Narrowing(AddressSearch search, Set<Filter> answered, Set<Filter> proven,
     }
 
     private static String describe(List<AddressSearch> parts, String word) {
-        return parts.stream().map(Narrowing::describe).distinct().collect(Collectors.joining(word, "(", ")"));
+        List<String> each = parts.stream().map(Narrowing::describe).distinct().toList();
+        return each.size() == 1 ? each.getFirst() : "(" + String.join(word, each) + ")";
     }
 }

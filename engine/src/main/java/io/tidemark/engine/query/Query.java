@@ -1,6 +1,7 @@
 package io.tidemark.engine.query;
 
 import io.tidemark.engine.lookup.Answer;
+import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.Count;
 import io.tidemark.engine.lookup.PinnedRead;
 import io.tidemark.engine.lookup.ReadOptions;
@@ -113,7 +114,11 @@ public record Query(
                 -any.alternatives().stream().map(Query::fingerprint).toList().hashCode();
             case Filter.Not not -> 7 * fingerprint(not.negated()) + 1;
             case Filter.Comparison one ->
-                Objects.hash(one.term().texts(), one.ranges().fingerprint());
+                Objects.hash(
+                        one.term().texts(),
+                        one.condition() instanceof Condition.Contains part
+                                ? part.text()
+                                : one.ranges().fingerprint());
         };
     }
 }

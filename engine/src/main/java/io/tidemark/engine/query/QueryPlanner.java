@@ -19,6 +19,7 @@ import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Values;
+import io.tidemark.timeline.state.FileSet;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -42,6 +43,12 @@ final class QueryPlanner {
 
     /** A small run size in the settings gives small windows too, so that tests with few rows meet many. */
     private static final int WINDOW_BYTES_PER_SMALL_RUN_ROW = 256;
+
+    private static final int MOST_PASSES_OVER_WHOLE_ROWS = 4;
+    private static final int BYTES_BESIDE_A_VALUE = 48;
+
+    /** Of a stored value, once it is decoded. */
+    private static final int EXPANSION = 4;
 
     private final PinnedRead read;
     private final Query query;
@@ -136,18 +143,32 @@ final class QueryPlanner {
         Filter rest = narrowing == null ? query.where() : narrowing.rest(query.where());
         boolean drops = !rest.conjuncts().isEmpty() || query.limitBy() != null;
         boolean holds = !walks && firstFreeTerm(query.where()).isPresent();
-        if (!(drops || holds)
-                || Columns.union(query.sourcesOfOrder(), Columns.of(rest)).containsAll(wanted)) {
+        if (!(drops || holds) || query.sourcesOfOrder().containsAll(wanted)) {
             return false;
         }
         if (narrowing == null) {
-            return true;
+            return drops || !holdsWhole(choice.rowsOfTable(), whole);
+        }
+        if (Columns.union(query.sourcesOfOrder(), Columns.of(rest)).containsAll(wanted)) {
+            return false;
         }
         if (narrowing.covers(query.where(), whole, schema)) {
             return false;
         }
         long rows = narrowing.rows().getAsLong();
-        return rows > choice.fewRows() && (drops || rows > Math.min(read.limit(), MANY_ROWS));
+        return rows > choice.fewRows() && (drops || !holdsWhole(rows, whole));
+    }
+
+    /** Whether all are wanted, and fill few windows. Fetching them in another order than their own would decode each page often. */
+    private boolean holdsWhole(long rows, List<Column> columns) {
+        FileSet.Totals stored = read.state().files().stored();
+        double ofColumn = BYTES_BESIDE_A_VALUE
+                + EXPANSION
+                        * (double) stored.bytes()
+                        / Math.max(1, stored.rows())
+                        / schema.columns().size();
+        return rows <= read.limit()
+                && ofColumn * (columns.size() + 1) * rows <= (double) MOST_PASSES_OVER_WHOLE_ROWS * room.windowBytes();
     }
 
     /** The first term of the order in which the filter's rows can differ. */
@@ -338,7 +359,7 @@ final class QueryPlanner {
         Matches(Filter filter, @Nullable Narrowing narrowing, List<Column> columns) {
             this.search = narrowing == null ? null : narrowing.search();
             this.rest = narrowing == null ? filter : narrowing.rest(filter);
-            this.columns = Columns.union(columns, Columns.of(rest));
+            this.columns = narrowing == null ? columns : Columns.union(columns, Columns.of(rest));
             this.files = narrowing == null ? filesToScan(filter) : _ -> true;
             explain(() -> (search == null ? "Scans the table" : "Searches the index " + Narrowing.describe(search))
                     + testsOf(rest));
@@ -346,6 +367,7 @@ final class QueryPlanner {
 
         private LongPredicate filesToScan(Filter filter) {
             memory.forScan();
+            read.checkUnits(Columns.of(filter));
             Plan plan = new Planner(read.reader(), read.state(), read.instant()).plan(filter);
             return plan.narrows() ? plan.candidates()::contains : _ -> true;
         }
@@ -361,10 +383,17 @@ final class QueryPlanner {
         }
 
         RowStream after(long address, long limit) {
-            return tested(
-                    search == null
-                            ? read.scan(files, columns, address, limit)
-                            : read.search(search, columns, address, limit));
+            if (search != null) {
+                return tested(read.search(search, columns, address, limit));
+            }
+            return rest.conjuncts().isEmpty()
+                    ? read.scan(files, null, columns, address, limit)
+                    : read.scan(
+                            files,
+                            new FileTest(rest, read.reader().context().scheduler()),
+                            columns,
+                            address,
+                            ReadOptions.NO_LIMIT);
         }
 
         private RowStream tested(RowStream rows) {

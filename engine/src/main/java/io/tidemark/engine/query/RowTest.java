@@ -1,7 +1,5 @@
 package io.tidemark.engine.query;
 
-import io.tidemark.engine.lookup.Condition;
-import io.tidemark.engine.lookup.KeyRanges;
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.format.key.KeyBatchBuilder;
 import io.tidemark.format.key.KeyBuffer;
@@ -9,9 +7,8 @@ import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.schema.Column;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
-/** A filter as a test of rows. It compares their keys, and so cannot disagree with an index. For one thread. */
+/** A filter as a test of rows.  For one thread. */
 final class RowTest {
     private RowTest() {}
 
@@ -45,22 +42,15 @@ final class RowTest {
 
     private static final class OfTerm implements Predicate<Object[]>, KeyVisitor {
         private final KeyBatchBuilder keys;
-        private final KeyRanges ranges;
+        private final TermTest test;
         private final boolean outcome;
-        private final boolean unknownForNull;
-        private final boolean neverFalse;
         private boolean matched;
         private boolean sawNull;
 
         OfTerm(Filter.Comparison comparison, boolean outcome, List<Column> columns) {
             this.keys = comparison.term().keysOfRows(columns, new KeyBuffer());
-            this.ranges = comparison.ranges();
+            this.test = new TermTest(comparison);
             this.outcome = outcome;
-            List<@Nullable Object[]> listed = comparison.condition() instanceof Condition.In in ? in.values() : null;
-            // Of a list it is only asked whether some element matches.
-            boolean single = !comparison.term().ofElements();
-            this.unknownForNull = single && (listed == null || !listed.isEmpty());
-            this.neverFalse = single && listed != null && listed.stream().anyMatch(value -> value[0] == null);
         }
 
         @Override
@@ -68,12 +58,12 @@ final class RowTest {
             matched = false;
             sawNull = false;
             keys.visit(row, 0, this);
-            return outcome ? matched : !(matched || neverFalse || (sawNull && unknownForNull));
+            return outcome ? matched : !matched && test.isFalse(sawNull);
         }
 
         @Override
         public void visit(int position, byte[] bytes, int start, int end) {
-            matched = matched || ranges.contains(bytes, start, end);
+            matched = matched || test.matches(bytes, start, end);
             sawNull |= start == end;
         }
     }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives rows keys whose unsigned bytes are in the wanted order. No key begins with another, so more may follow. For one thread. */
 final class SortKeys {
-    private record Part(int position, Type type, @Nullable TextMapper functions, boolean descending) {}
+    private record Part(
+            TermValue value, Type type, @Nullable TextMapper functions, boolean descending) {}
 
     private final List<Part> parts;
     private final KeyBuffer buffer = new KeyBuffer();
@@ -21,11 +22,10 @@ final class SortKeys {
     SortKeys(List<Query.Order> order, List<Column> columns) {
         this.parts = order.stream()
                 .map(one -> {
-                    Column field = one.term().fields().getFirst();
                     List<TextFunction> functions = one.term().functions().get(0);
                     return new Part(
-                            columns.indexOf(field),
-                            field.type(),
+                            TermValue.of(one.term(), columns),
+                            one.term().values().getFirst().type(),
                             functions == null ? null : new TextMapper(functions),
                             one.descending());
                 })
@@ -35,7 +35,7 @@ final class SortKeys {
     byte[] of(Row row) {
         buffer.clear();
         for (Part part : parts) {
-            Object value = row.values()[part.position()];
+            Object value = part.value().in(row);
             int start = buffer.sizeInBytes();
             buffer.put(
                     part.type(),

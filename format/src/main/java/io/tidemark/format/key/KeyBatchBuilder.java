@@ -6,6 +6,8 @@ import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.schema.Type;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the keys of rows as they are written. */
@@ -16,10 +18,13 @@ public final class KeyBatchBuilder {
             int position,
             boolean inRoot,
             boolean inList,
+            Type type,
+            @Nullable UnaryOperator<@Nullable Object> keyed,
             @Nullable TextMapper functions) {
         @Nullable
         Object valueIn(@Nullable Object[] row) {
-            return inRoot ? FieldPaths.valueIn(row[position], column) : row[position];
+            Object value = inRoot ? FieldPaths.valueIn(row[position], column) : row[position];
+            return keyed == null ? value : keyed.apply(value);
         }
     }
 
@@ -30,22 +35,26 @@ public final class KeyBatchBuilder {
     private final @Nullable Object[] values;
     private final KeyBuffer keys;
     private final @Nullable ElementKeys elements;
+    private final @Nullable KeySplitter splitter;
 
     /** Takes {@code keyColumns} from rows that hold {@code rowColumns}. */
     public KeyBatchBuilder(List<Column> rowColumns, List<Column> keyColumns) {
-        this(rowColumns, keyColumns, Map.of(), new KeyBuffer());
+        this(rowColumns, keyColumns, Map.of(), Map.of(), new KeyBuffer());
     }
 
-    /** @param functions by the column's place in the key */
+    /** The maps' keys and the functions are by the column's place in the key. */
     public KeyBatchBuilder(
             List<Column> rowColumns,
             List<Column> keyColumns,
+            Map<Integer, String> mapKeys,
             Map<Integer, List<TextFunction>> functions,
             KeyBuffer keys) {
         this.keys = keys;
-        this.parts = new Part[KeyEncoder.flat(keyColumns).size()];
+        List<Column> flat = KeyEncoder.flat(KeyedValues.inPlaceOfMaps(keyColumns, mapKeys));
+        this.parts = new Part[flat.size()];
+        this.splitter = KeySplitter.of(functions, parts.length);
         this.values = new Object[parts.length];
-        this.elements = keyColumns.stream().anyMatch(Column::inList)
+        this.elements = splitter != null || keyColumns.stream().anyMatch(Column::inList)
                 ? new ElementKeys(keyColumns, keys, Allowance.CLAIMED)
                 : null;
         List<Integer> rowIds = rowColumns.stream().map(Column::id).toList();
@@ -58,7 +67,13 @@ public final class KeyBatchBuilder {
             }
             List<TextFunction> applied = functions.get(i);
             parts[i] = new Part(
-                    column, position, inRoot, column.inList(), applied == null ? null : new TextMapper(applied));
+                    column,
+                    position,
+                    inRoot,
+                    column.inList(),
+                    flat.get(i).type(),
+                    mapKeys.containsKey(i) ? KeyedValues.reader(column, Objects.requireNonNull(mapKeys.get(i))) : null,
+                    applied == null ? null : new TextMapper(applied));
         }
     }
 
@@ -91,13 +106,19 @@ public final class KeyBatchBuilder {
         boolean standIn = count == 0 && (elements == null || elements.keyForEveryRow());
         for (int element = standIn ? NO_ELEMENT : 0; element < count; element++) {
             put(element);
-            afterEach.run();
+            if (splitter == null) {
+                afterEach.run();
+            } else {
+                for (splitter.take(keys); splitter.putNext(keys); ) {
+                    afterEach.run();
+                }
+            }
         }
     }
 
     private void put(int element) {
         for (int i = 0; i < parts.length; i++) {
-            Type type = parts[i].column().type();
+            Type type = parts[i].type();
             TextMapper functions = parts[i].functions();
             Object value = values[i];
             if (parts[i].inList() && value instanceof List<?> list) {
@@ -111,6 +132,9 @@ public final class KeyBatchBuilder {
                 value = narrow.longValue();
             }
             keys.put(type, value, i == parts.length - 1);
+            if (splitter != null) {
+                splitter.afterTerm(i, keys);
+            }
         }
     }
 

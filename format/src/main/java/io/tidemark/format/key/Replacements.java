@@ -57,7 +57,7 @@ final class Replacements {
     }
 
     /** As far as the bytes that the first announces are there. */
-    private static int lengthAt(byte[] text, int at, int end) {
+    static int lengthAt(byte[] text, int at, int end) {
         int announced = Integer.numberOfLeadingZeros(~(text[at] << 24));
         int length = 1;
         while (length < Math.min(announced, Integer.BYTES) && at + length < end && (text[at + length] & 0xC0) == 0x80) {

@@ -4,6 +4,7 @@ import io.tidemark.core.Allowance;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.key.KeyedValues;
 import io.tidemark.format.key.TextFunction;
 import io.tidemark.format.parquet.read.FileMap;
 import io.tidemark.format.parquet.read.KeyScan;
@@ -43,15 +44,19 @@ public final class ParquetReader {
 
     /** {@link #readKeys} in two steps, for callers that read ahead. */
     public KeyScan keys(List<Column> columns) {
-        return entries(columns, Map.of(), List.of());
+        return entries(columns, Map.of(), Map.of(), List.of());
     }
 
-    /** The same, with functions applied to the columns at their places, and each key followed by the values that a covering index carries. */
-    public KeyScan entries(List<Column> columns, Map<Integer, List<TextFunction>> functions, List<Column> carried) {
-        List<Column> all = KeyEncoder.flat(
-                Stream.concat(columns.stream(), carried.stream()).toList());
+    /** The same, with the values of some keys and with functions in place of the columns there, and each key followed by the values that a covering index carries. */
+    public KeyScan entries(
+            List<Column> columns,
+            Map<Integer, String> keys,
+            Map<Integer, List<TextFunction>> functions,
+            List<Column> carried) {
+        List<Column> all = Stream.concat(columns.stream(), carried.stream()).toList();
+        KeyEncoder.flat(KeyedValues.inPlaceOfMaps(all, keys));
         KeyScan scan = new KeyScan(
-                file, project(all.stream().map(FieldPaths::asRead).toList()), all, columns.size(), functions);
+                file, project(all.stream().map(FieldPaths::asRead).toList()), all, columns.size(), keys, functions);
         return binding.unchecked() ? scan.markingUnreadable(carried) : scan;
     }
 

@@ -5,6 +5,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.schema.RowSize;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,17 +22,29 @@ final class EntrySize {
     private final int[] positions;
     private final boolean ofElements;
 
+    /** Of the field whose words or trigrams are indexed, or -1. */
+    private final int splitPlace;
+
     EntrySize(List<Column> input, IndexSpec index) {
         this(
                 input,
                 Stream.concat(index.terms().fields().stream(), index.carried().stream())
-                        .toList());
+                        .toList(),
+                IntStream.range(0, index.terms().size())
+                        .filter(place -> index.terms().term(place).splits())
+                        .findFirst()
+                        .orElse(-1));
     }
 
     EntrySize(List<Column> input, List<Column> fields) {
+        this(input, fields, -1);
+    }
+
+    private EntrySize(List<Column> input, List<Column> fields, int splitPlace) {
+        this.splitPlace = splitPlace;
         this.fields = fields;
         this.positions = RowKeys.positionsIn(input, fields);
-        this.ofElements = fields.stream().anyMatch(Column::inList);
+        this.ofElements = splitPlace >= 0 || fields.stream().anyMatch(Column::inList);
     }
 
     long of(Object[] row) {
@@ -42,7 +55,11 @@ final class EntrySize {
             Column field = fields.get(i);
             Object root = positions[i] < 0 ? null : row[positions[i]];
             Object value = field.path() == null ? root : FieldPaths.valueIn(root, field);
-            if (value instanceof List<?> elements) {
+            if (i == splitPlace) {
+                // At most one for each character, of a few bytes.
+                entries = Math.max(1, RowSize.ofValue(value) - RowSize.ofValue(null));
+                ofEach += RowSize.ofValue(null);
+            } else if (value instanceof List<?> elements) {
                 entries = Math.max(1, elements.size());
                 ofAll += elements.stream().mapToLong(EntrySize::ofValue).sum();
             } else {

@@ -1,6 +1,7 @@
 package io.tidemark.format.run;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.core.Since;
 import io.tidemark.format.key.CoveringKeys;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.key.TextFunction;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns the fields of the {@link #terms}
  * @param included null unless it is a covering index, which is always sorted
  * @param functions of the terms, or null if none has any
+ * @param keys of the terms that are values of maps, or null if none is
  */
 public record IndexSpec(
         long id,
@@ -28,9 +30,12 @@ public record IndexSpec(
         List<Column> columns,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Included included,
 
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, List<TextFunction>> functions) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, List<TextFunction>> functions,
+
+        @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        Map<Integer, String> keys) {
     public IndexSpec(long id, Layout layout, List<Column> columns, @Nullable Included included) {
-        this(id, layout, columns, included, null);
+        this(id, layout, columns, included, null, null);
     }
 
     public IndexSpec(long id, Layout layout, List<Column> columns) {
@@ -38,11 +43,17 @@ public record IndexSpec(
     }
 
     public IndexSpec(long id, Layout layout, IndexTerms terms, @Nullable Included included) {
-        this(id, layout, terms.fields(), included, terms.functions().isEmpty() ? null : terms.functions());
+        this(
+                id,
+                layout,
+                terms.fields(),
+                included,
+                terms.functions().isEmpty() ? null : terms.functions(),
+                terms.keys().isEmpty() ? null : terms.keys());
     }
 
     public IndexTerms terms() {
-        return new IndexTerms(columns, functions == null ? Map.of() : functions);
+        return new IndexTerms(columns, functions == null ? Map.of() : functions, keys == null ? Map.of() : keys);
     }
 
     /** Whether this index's keys are byte for byte those that commits carry. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path for a field that {@link FieldPaths} has made stand by itself, the way to it from the table's column, with both
  * @param olderFiles only a followed table's column has it
+ * @param variant it is a followed table's variant, whose {@code string} is {@linkplain Variants its JSON}
  */
 public record Column(
         int id,
@@ -20,7 +21,12 @@ public record Column(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Step> path,
 
         @Since(OlderFiles.FEATURE_LEVEL) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-        OlderFiles olderFiles) {
+        OlderFiles olderFiles,
+
+        @Since(VARIANT_LEVEL) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean variant) {
+    public static final int VARIANT_LEVEL = 6;
+
     /**
      * How a column is read from the files that were written before its source added or promoted it. It belongs to the column and not
      * to each file's binding, so that such a change leaves the files and the other indexes alone.
@@ -44,8 +50,27 @@ public record Column(
         this(id, name, type, required, path, null);
     }
 
+    public Column(
+            int id,
+            String name,
+            Type type,
+            boolean required,
+            @Nullable List<Step> path,
+            @Nullable OlderFiles olderFiles) {
+        this(id, name, type, required, path, olderFiles, false);
+    }
+
+    public Column asVariant(boolean is) {
+        return new Column(id, name, type, required, path, olderFiles, is);
+    }
+
+    /** Whether it is a variant, or has one in it. */
+    public boolean holdsVariant() {
+        return variant || Types.children(type).stream().anyMatch(Column::holdsVariant);
+    }
+
     public Column with(@Nullable OlderFiles read) {
-        return new Column(id, name, type, required, path, read);
+        return new Column(id, name, type, required, path, read, variant);
     }
 
     public @Nullable String defaultValue() {
@@ -72,6 +97,6 @@ public record Column(
     }
 
     public Column asOptional(Type other) {
-        return new Column(id, name, other, false, path, olderFiles);
+        return new Column(id, name, other, false, path, olderFiles, variant);
     }
 }

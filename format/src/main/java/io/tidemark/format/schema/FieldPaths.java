@@ -118,7 +118,8 @@ public final class FieldPaths {
             List<Column.Step> path = new ArrayList<>(stepsTo(parent));
             path.add(new Column.Step(child.id(), child.name(), list));
             String name = parent.name() + (list ? "[]" : "." + child.name());
-            Column field = new Column(child.id(), name, child.type(), false, List.copyOf(path), child.olderFiles());
+            Column field = new Column(
+                    child.id(), name, child.type(), false, List.copyOf(path), child.olderFiles(), child.variant());
             return Stream.concat(Stream.of(field), within(field));
         });
     }

@@ -8,6 +8,7 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBatchBuilder;
 import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.key.KeyedValues;
 import io.tidemark.format.key.TextFunction;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
@@ -131,6 +132,7 @@ final class Fixture {
         for (Column field : fields) {
             assertField(reader, columns, expected, field, flat, random);
         }
+        assertValuesOfMaps(reader, columns, expected, random);
     }
 
     /** Reading a nested field by itself, as values or as keys, must give what the whole rows hold. */
@@ -154,14 +156,44 @@ final class Fixture {
         for (IndexTerms terms : List.of(
                 IndexTerms.of(List.of(field)),
                 IndexTerms.of(List.of(other, field)),
-                new IndexTerms(
+                under(
                         List.of(field, other),
-                        field.type() == Type.Primitive.STRING
-                                ? Map.of(0, List.of(TextFunction.values()))
-                                : Map.of()))) {
+                        0,
+                        TextFunction.UPPER_16,
+                        TextFunction.LOWER_16,
+                        TextFunction.NO_SPACES_16),
+                under(List.of(field), 0, TextFunction.WORDS_16),
+                under(
+                        other.inList() ? List.of(field) : List.of(other, field, other),
+                        other.inList() ? 0 : 1,
+                        TextFunction.LOWER_16,
+                        TextFunction.TRIGRAMS))) {
             assertEntries(reader, terms, columns, rows, 0, rows.size());
             if (from < to) {
                 assertEntries(reader, terms, columns, rows, from, to);
+            }
+        }
+    }
+
+    private static IndexTerms under(List<Column> fields, int place, TextFunction... functions) {
+        return new IndexTerms(
+                fields,
+                fields.get(place).type() == Type.Primitive.STRING ? Map.of(place, List.of(functions)) : Map.of(),
+                Map.of());
+    }
+
+    private static void assertValuesOfMaps(
+            ParquetReader reader, List<Column> columns, List<Object[]> rows, Random random) {
+        for (int i = 0; i < columns.size(); i++) {
+            Column map = columns.get(i);
+            if (!rows.isEmpty()
+                    && rows.get(random.nextInt(rows.size()))[i] instanceof Map<?, ?> some
+                    && !some.isEmpty()) {
+                String key = some.keySet().iterator().next().toString();
+                if (KeyedValues.typeIn(map, key).isPresent()) {
+                    IndexTerms terms = new IndexTerms(List.of(map, map), Map.of(), Map.of(0, key, 1, "0"));
+                    assertEntries(reader, terms, columns, rows, random.nextInt(rows.size()), rows.size());
+                }
             }
         }
     }

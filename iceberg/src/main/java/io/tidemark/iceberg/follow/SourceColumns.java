@@ -1,5 +1,6 @@
 package io.tidemark.iceberg.follow;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.format.schema.Column;
@@ -35,7 +36,7 @@ public record SourceColumns(List<Column> readable, Map<String, String> unreadabl
         return of(schema, true);
     }
 
-    /** @param level of the table. Below that of {@link OlderFiles}, columns with a default are left out. */
+    /** @param level of the table. Below that of {@link OlderFiles}, columns with a default are left out, and so are variants. */
     static SourceColumns of(TableMetadata metadata, org.apache.iceberg.Schema schema, int level) {
         if (level < OlderFiles.FEATURE_LEVEL) {
             return of(schema, false);
@@ -83,7 +84,8 @@ public record SourceColumns(List<Column> readable, Map<String, String> unreadabl
         String constant = defaultOf(schema.findField(column.id()));
         boolean dates = dated.contains(column.id());
         return new Column(column.id(), column.name(), type, column.required())
-                .with(constant == null && !dates ? null : new OlderFiles(constant, dates));
+                .with(constant == null && !dates ? null : new OlderFiles(constant, dates))
+                .asVariant(schema.findType(column.id()).isVariantType());
     }
 
     private static SourceColumns of(org.apache.iceberg.Schema schema, boolean withDefaulted) {
@@ -96,8 +98,22 @@ public record SourceColumns(List<Column> readable, Map<String, String> unreadabl
             json.findParents(flag).forEach(field -> ((ObjectNode) field).put(flag, false));
         }
         Map<String, String> unreadable = new TreeMap<>();
+        if (withDefaulted) {
+            for (String role : List.of("type", "element", "value")) {
+                holdersOf(json, role)
+                        .filter(holder -> holder.get(role).asText().equals("variant"))
+                        .toList()
+                        .forEach(holder -> holder.put(role, "string"));
+            }
+        }
         keepReadable(json, "", unreadable);
         return new SourceColumns(IcebergSchemas.columnsOf(SchemaParser.fromJson(json)), unreadable);
+    }
+
+    private static Stream<ObjectNode> holdersOf(JsonNode json, String role) {
+        return Stream.concat(
+                json instanceof ObjectNode holder && holder.has(role) ? Stream.of(holder) : Stream.empty(),
+                json.valueStream().flatMap(inner -> holdersOf(inner, role)));
     }
 
     /** Returns false if that takes all of the struct's fields away. */
@@ -126,7 +142,7 @@ public record SourceColumns(List<Column> readable, Map<String, String> unreadabl
         }
         String type = holder.path(role).asText();
         if (type.equals("variant")) {
-            unreadable.put(path, "the type variant is not supported");
+            unreadable.put(path, "a variant needs every node to be upgraded");
             return false;
         }
         holder.put(

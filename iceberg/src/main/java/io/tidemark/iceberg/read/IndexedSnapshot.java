@@ -266,7 +266,7 @@ final class IndexedSnapshot {
         List<Column> columns = state.indexes().values().stream()
                 .filter(Index::ready)
                 .flatMap(index -> index.spec().terms().fields().stream())
-                .filter(field -> !field.inList())
+                .filter(field -> !field.inList() && !field.type().nested() && !field.variant())
                 .distinct()
                 .filter(indexed -> query.theirs().stream()
                         .flatMap(schema -> Stream.ofNullable(schema.findField(indexed.id())))

@@ -8,6 +8,7 @@ import io.tidemark.engine.lookup.Condition;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.RawText;
 import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Types;
 import io.tidemark.format.schema.Values;
 import io.tidemark.format.text.InputRules;
 import io.tidemark.format.text.JsonValues;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a lookup's condition, whose values take their types from the index's columns. */
 final class Conditions {
-    private static final List<String> SIMPLE_KINDS = List.of("equals", "in", "prefix", "is_null");
+    private static final List<String> SIMPLE_KINDS = List.of("equals", "in", "prefix", "is_null", "contains");
     private static final String RANGE = "from/to";
 
     /** A deletion takes neither {@code above} nor {@code through}. */
@@ -69,7 +70,8 @@ final class Conditions {
         }
         if (kinds.size() != 1) {
             throw ErrorCode.INVALID.error(
-                    "Invalid condition: give exactly one of equals, in, prefix, from/to and is_null, not " + kinds);
+                    "Invalid condition: give exactly one of equals, in, prefix, contains, from/to and is_null, not "
+                            + kinds);
         }
         return switch (kinds.getFirst()) {
             case "equals" -> new Condition.In(List.<Object[]>of(leading(present(request, "equals"), columns, probes)));
@@ -78,6 +80,16 @@ final class Conditions {
                         .map(value -> leading(value, columns, probes))
                         .toList());
             case "prefix" -> new Condition.Prefix(leading(present(request, "prefix"), columns, probes));
+            case "contains" -> {
+                Column last = columns.getLast();
+                if (last.type() != Type.Primitive.STRING
+                        || !(probes.of(last, lastOf(present(request, "contains"))) instanceof String text)) {
+                    throw ErrorCode.INVALID.error("Invalid contains: it finds text in text, and '" + last.name()
+                            + "' is " + Types.name(last.type()));
+                }
+                Values.check(Type.Primitive.STRING, text);
+                yield new Condition.Contains(text);
+            }
             case "is_null" -> {
                 if (!request.flag("is_null")) {
                     throw ErrorCode.INVALID.error(
@@ -96,6 +108,10 @@ final class Conditions {
                                 .orElse(null),
                         request.value("through").isPresent());
         };
+    }
+
+    private static JsonNode lastOf(JsonNode value) {
+        return value.isArray() && !value.isEmpty() ? value.get(value.size() - 1) : value;
     }
 
     private static Optional<JsonNode> end(Fields request, String usual, String other) {

@@ -3,12 +3,19 @@ package io.tidemark.node.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.engine.query.Query;
+import io.tidemark.format.key.TextFunction;
+import io.tidemark.format.key.TextParts;
 import io.tidemark.format.run.IndexTerms;
+import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Values;
 import io.tidemark.format.text.InputRules;
+import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.node.http.Fields;
+import io.tidemark.timeline.state.Index;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +34,17 @@ final class Queries {
     private static final List<String> JOINS = List.of("and", "or", "not");
     private static final List<String> FIELDS = Stream.concat(
                     JOINS.stream(),
-                    Stream.of("column", "equals", "in", "prefix", "from", "above", "to", "through", "is_null"))
+                    Stream.of(
+                            "column",
+                            "equals",
+                            "in",
+                            "prefix",
+                            "from",
+                            "above",
+                            "to",
+                            "through",
+                            "is_null",
+                            "contains"))
             .toList();
 
     private final Schema schema;
@@ -83,9 +100,11 @@ final class Queries {
             throw ErrorCode.INVALID.error("A filter needs one of and, or, not and column");
         }
         IndexTerms term = term(fields.text("column"), "filter by");
+        if (fields.value("contains").filter(JsonNode::isArray).isPresent()) {
+            throw ErrorCode.INVALID.error("Invalid contains: give one text");
+        }
         try {
-            Filter.Comparison comparison =
-                    new Filter.Comparison(term, Conditions.ofLookup(fields, term.values(), rules));
+            Filter.Comparison comparison = comparison(term, Conditions.ofLookup(fields, term.values(), rules));
             var unused = comparison.ranges();
             return comparison;
         } catch (TidemarkException e) {
@@ -93,6 +112,48 @@ final class Queries {
                     ? e
                     : e.code().error("For '" + term.texts().getFirst() + "': " + e.getMessage(), e);
         }
+    }
+
+    private static Filter.Comparison comparison(IndexTerms term, Condition condition) {
+        if (!term.isTrigrams(0)) {
+            return new Filter.Comparison(term, condition);
+        }
+        String name = term.texts().getFirst();
+        if (!(condition instanceof Condition.Contains part)) {
+            throw ErrorCode.INVALID.error("Cannot compare '" + name + "' with a value. It takes only contains.");
+        }
+        if (TextParts.of(TextFunction.TRIGRAMS, term.mapped(0, part.text())).isEmpty()) {
+            throw ErrorCode.INVALID.error("Cannot look for '" + Values.abbreviate(part.text()) + "' in '" + name
+                    + "': give at least three characters");
+        }
+        return new Filter.Comparison(term.withoutTrigrams(), condition);
+    }
+
+    /** A lookup of a part of a text is a query that its index narrows. Values for the terms before its trigrams come first. */
+    static Query ofLookup(Fields request, Schema schema, Index index, Supplier<InputRules> rules) {
+        String name = index.name();
+        if (!index.ready()) {
+            throw ErrorCode.NOT_READY.error("Cannot use the index '" + name + "': it is not ready");
+        }
+        List<String> texts = index.spec().terms().texts();
+        JsonNode given = request.value("contains").orElseThrow();
+        List<JsonNode> values = given.isArray() ? given.valueStream().toList() : List.of(given);
+        int place = values.size() - 1;
+        if (!index.spec().terms().isTrigrams(place)
+                || (index.spec().layout() == Layout.HASH && place < texts.size() - 1)) {
+            throw ErrorCode.INVALID.error("Cannot look for a part of a text in the index '" + name + "' on " + texts
+                    + ". That needs an index on trigrams(x), and before the text a value for each earlier term.");
+        }
+        // It refuses a second condition.
+        var unused =
+                Conditions.ofLookup(request, index.spec().terms().term(place).values(), rules);
+        Queries parser = new Queries(schema, rules);
+        List<Filter> parts = IntStream.rangeClosed(0, place)
+                .mapToObj(i -> parser.comparison(new Fields(
+                        Json.object().put("column", texts.get(i)).set(i < place ? "equals" : "contains", values.get(i)),
+                        FIELDS)))
+                .toList();
+        return new Query(new Filter.AllOf(parts), List.of(), null, false);
     }
 
     private List<Query.Order> order(List<JsonNode> array) {

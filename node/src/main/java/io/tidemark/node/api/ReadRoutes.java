@@ -27,6 +27,7 @@ import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.metrics.IndexUse;
+import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -120,6 +122,7 @@ record ReadRoutes(Server server, Scheduler scheduler, IndexUse use, TimeTravel t
                 "to",
                 "through",
                 "is_null",
+                "contains",
                 "at",
                 "snapshot_id",
                 "at_time",
@@ -139,6 +142,19 @@ record ReadRoutes(Server server, Scheduler scheduler, IndexUse use, TimeTravel t
         boolean explain = options.explain();
         checkOptions("lookup", request, options, reply);
 
+        if (request.value("contains").isPresent()) {
+            if (options.order().ofIndex()) {
+                throw ErrorCode.INVALID.error(
+                        "Invalid lookup: contains gives its rows only by address. A query can order them.");
+            }
+            answer(exchange, request, target, options, reply, _ -> {}, schema -> {
+                Index index = target.justRead().index(Paths.index(exchange));
+                exchange.setHeader(
+                        "Tidemark-Terms", termsInHeader(index.spec().terms().values()));
+                return Queries.ofLookup(request, schema, index, () -> InputProperties.rulesOf(target.justRead()));
+            });
+            return;
+        }
         ReadMemory.reserveSearch(exchange, request);
         Function<List<Column>, Condition> condition = columns -> {
             exchange.setHeader("Tidemark-Terms", termsInHeader(columns));
@@ -190,18 +206,38 @@ record ReadRoutes(Server server, Scheduler scheduler, IndexUse use, TimeTravel t
         ReadTarget target = new ReadTarget(server, Paths.table(exchange));
         ReadOptions options = lookupOptions(target, request).withMaxLag(maxLag(request.integer("max_lag_ms", 0)));
         checkOptions("query", request, options, reply);
+        if (request.flag("count") && request.value("limit").isPresent()) {
+            throw ErrorCode.INVALID.error("Invalid query: count takes no limit");
+        }
+        answer(
+                exchange,
+                request,
+                target,
+                options,
+                reply,
+                stats -> use.noteQuery(target.justRead(), Objects.requireNonNull(stats.indexes())),
+                schema -> Queries.parse(request, schema, () -> InputProperties.rulesOf(target.justRead())));
+    }
+
+    private static void answer(
+            Exchange exchange,
+            Fields request,
+            ReadTarget target,
+            ReadOptions options,
+            RowReply reply,
+            Consumer<ReadStats> begun,
+            Function<Schema, Query> parser)
+            throws IOException {
         List<String> sources = new ArrayList<>();
         Function<Schema, Query> query = schema -> {
-            Query parsed = Queries.parse(request, schema, () -> InputProperties.rulesOf(target.justRead()));
+            Query parsed = parser.apply(schema);
             parsed.sources().forEach(column -> sources.add(FieldPaths.nameOfReadable(column)));
             return parsed;
         };
         Query.Memory memory = ReadMemory.ofQuery(
                 exchange, () -> ReadMemory.reserveScan(exchange, target.justRead(), reply.format(), options));
         if (request.flag("count")) {
-            if (request.value("limit").isPresent()) {
-                throw ErrorCode.INVALID.error("Invalid query: count takes no limit");
-            }
+
             ReadMemory.reserveCount(exchange);
             Count count = target.readNamed(
                     options,
@@ -209,7 +245,7 @@ record ReadRoutes(Server server, Scheduler scheduler, IndexUse use, TimeTravel t
                     null,
                     (reader, asked) -> Query.count(reader, asked, query, memory),
                     Count::instant);
-            noteUse(target, count.stats());
+            begun.accept(count.stats());
             send(exchange, target, count, options.explain());
             return;
         }
@@ -224,13 +260,9 @@ record ReadRoutes(Server server, Scheduler scheduler, IndexUse use, TimeTravel t
                 Answer::instant)) {
             nameSnapshot(exchange, target.snapshotRead());
             var unused = answer.hasNext();
-            noteUse(target, answer.stats());
+            begun.accept(answer.stats());
             reply.send(answer, true, options.explain());
         }
-    }
-
-    private void noteUse(ReadTarget target, ReadStats stats) {
-        use.noteQuery(target.justRead(), Objects.requireNonNull(stats.indexes()));
     }
 
     private static void checkOptions(String read, Fields request, ReadOptions options, RowReply reply) {

@@ -77,13 +77,14 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
                         .needing(Access.WRITE));
     }
 
-    private TableSpec spec(Exchange exchange) {
+    private TableSpec.Published spec(Exchange exchange) {
         String name = Paths.table(exchange);
         markIfSequencer(exchange);
         return exchange.query("known")
                 .map(id -> server.tableForWriter(name, id))
                 .orElseGet(() -> server.table(name))
-                .spec();
+                .spec()
+                .published();
     }
 
     private String upload(Exchange exchange) {

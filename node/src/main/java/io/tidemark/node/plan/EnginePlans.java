@@ -44,8 +44,9 @@ public record EnginePlans(
         SourceId source = SourceId.in(exchange.fields("source"));
         List<TableState> tables = directory.tablesOf(source, exchange.visit().caller()::sees);
         List<ObjectNode> indexes = tables.stream()
-                .flatMap(table ->
-                        table.indexes().values().stream().filter(Index::ready).map(index -> view(table, index)))
+                .flatMap(table -> table.indexes().values().stream()
+                        .filter(index -> index.ready() && index.spec().terms().ofWholeFields())
+                        .map(index -> view(table, index)))
                 .toList();
         ObjectNode reply = tables.isEmpty()
                 ? NoHelp.notFollowed().json()

@@ -30,6 +30,7 @@ record IndexedFilter(List<IndexTerms> indexes) {
         return new IndexedFilter(table.indexes().values().stream()
                 .filter(Index::ready)
                 .map(index -> index.spec().terms())
+                .filter(IndexTerms::ofWholeFields)
                 .filter(terms ->
                         terms.fields().stream().allMatch(field -> hasNoDefault(field) && mapped.areReadAlike(field)))
                 .toList());

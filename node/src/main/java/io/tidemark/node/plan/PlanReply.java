@@ -185,7 +185,8 @@ record PlanReply(Exchange exchange, TableState table, long at, Plan plan, Engine
         return table.schema().columns().stream()
                 .filter(column ->
                         column.id() == id && type.equals(column.type().nested() ? "nested" : Types.name(column.type())))
-                .filter(column -> unreadable.stream().noneMatch(path -> path.startsWith(column.name() + ".")))
+                .filter(column -> !column.holdsVariant()
+                        && unreadable.stream().noneMatch(path -> path.startsWith(column.name() + ".")))
                 .filter(column ->
                         ADDRESS.stream().noneMatch(added -> added.name().equalsIgnoreCase(column.name())))
                 .findFirst();

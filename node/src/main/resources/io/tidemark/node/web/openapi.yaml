@@ -1465,7 +1465,7 @@ components:
         commits: {$ref: "#/components/schemas/Long"}
         p99_ms: {type: [number, "null"]}
     Lookup:
-      description: Exactly one of equals, in, prefix, from/to and is_null. A value for several columns is an array.
+      description: Exactly one of equals, in, prefix, contains, from/to and is_null. A value for several columns is an array.
         An object whose only field is base64 stands for those bytes, or for the text that they spell.
         One whose only field is number stands for a number that JSON lacks, such as NaN.
       type: object
@@ -1478,6 +1478,7 @@ components:
         above: {description: "In place of from, and exclusive"}
         to: {description: Exclusive}
         through: {description: "In place of to, and inclusive"}
+        contains: {description: Text that a value has anywhere in it}
         is_null: {type: boolean, const: true}
         at: {$ref: "#/components/schemas/Long"}
         at_time: {type: string, format: date-time}
@@ -1507,6 +1508,7 @@ components:
         above: {description: "In place of from, and exclusive"}
         to: {description: Exclusive}
         through: {description: "In place of to, and inclusive"}
+        contains: {description: Text that a value has anywhere in it}
         is_null: {type: boolean, const: true}
     Query:
       type: object

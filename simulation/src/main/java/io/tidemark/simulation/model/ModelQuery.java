@@ -86,6 +86,8 @@ public record ModelQuery(
         List<String> indexed = state.indexes().values().stream()
                 .filter(Index::ready)
                 .flatMap(index -> index.spec().terms().texts().stream())
+                // An index also answers for the text under its functions.
+                .map(term -> dice.chance(0.3) ? term.replaceAll("\\w+\\(|\\)", "") : term)
                 .toList();
         Supplier<String> any = () -> dice.oneOf(indexed.isEmpty() || dice.chance(0.2) ? ANY : indexed);
         Supplier<ModelTerm> single = () -> {

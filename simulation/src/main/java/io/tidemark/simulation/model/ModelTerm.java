@@ -5,17 +5,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What the text of an index's term means for a row, stated without the product's paths and tables. */
 public record ModelTerm(String text, int position) {
+    private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{M}\\p{Nd}]+");
+
     static ModelTerm of(Schema schema, String text) {
         String column = text.replaceAll("\\w+\\(|[.\\[)].*", "");
         return new ModelTerm(text, schema.columns().indexOf(schema.column(column)));
     }
 
     boolean inList() {
-        return text.contains("[]");
+        return text.contains("[]") || text.startsWith("words(");
     }
 
     /** One, unless it lies in a list. */
@@ -25,7 +28,13 @@ public record ModelTerm(String text, int position) {
 
     private static List<@Nullable Object> valuesOf(String text, @Nullable Object cell) {
         List<@Nullable Object> values = new ArrayList<>();
-        if (text.endsWith(")")) {
+        if (text.startsWith("words(")) {
+            for (Object value : valuesOf(text.substring("words(".length(), text.length() - 1), cell)) {
+                WORD.matcher(value == null ? "" : apply("lower", (String) value))
+                        .results()
+                        .forEach(word -> values.add(word.group()));
+            }
+        } else if (text.endsWith(")")) {
             int open = text.indexOf('(');
             for (Object value : valuesOf(text.substring(open + 1, text.length() - 1), cell)) {
                 values.add(value == null ? null : apply(text.substring(0, open), (String) value));
@@ -50,7 +59,8 @@ public record ModelTerm(String text, int position) {
     Object asked(@Nullable Object value) {
         return !text.endsWith(")")
                 ? value
-                : valuesOf(text.replaceAll("[.\\[][^)]*", ""), value).getFirst();
+                : valuesOf(text.replace("words(", "lower(").replaceAll("[.\\[][^)]*", ""), value)
+                        .getFirst();
     }
 
     private static String apply(String function, String text) {

@@ -9,7 +9,7 @@ final class QueryMutations {
                     "query-null",
                     "The negation of a comparison matches no null",
                     "Take unknown for false",
-                    new Edit("RowTest", "sawNull |= start == end;", "")),
+                    new Edit("TermTest", "!(isNull && unknownForNull)", "true")),
             new Mutation(
                     "query-function",
                     "An index under a further function finds other rows too, so they are tested",

@@ -32,6 +32,11 @@ final class TermMutations {
                     "Take the first of all its elements",
                     new Edit("FirstMatches", "if (within.contains(bytes, start, end))", "if (true)")),
             new Mutation(
+                    "terms-no-words",
+                    "A row whose text has no word is still found by the index's first columns",
+                    "Give it no entry",
+                    new Edit("KeySplitter", "needsStandIn = place > 0;", "")),
+            new Mutation(
                     "terms-empty-list",
                     "A row with an empty list is still found by the index's first columns",
                     "Give it no entry",

@@ -37,6 +37,8 @@ final class Operator {
             List.of("lower(no_spaces(load.code))"),
             List.of("lower(tag)"),
             List.of("upper(id)"),
+            List.of("words(tag)"),
+            List.of("leg", "words(load.code)"),
             List.of("load.parcels[].code"),
             List.of("load.parcels[].kg"),
             List.of("lower(load.parcels[].code)", "load.parcels[].kg"),

@@ -35,10 +35,7 @@ public record SchemaFollowed(Schema schema) implements Change {
         IndexSpec old = index.spec();
         for (int term = 0; term < old.terms().size(); term++) {
             Column column = old.terms().fields().get(term);
-            boolean needsText = old.terms().functions().containsKey(term);
-            if (now(column)
-                    .filter(now -> !needsText || now.type() == Type.Primitive.STRING)
-                    .isEmpty()) {
+            if (!(now(column).orElse(null) instanceof Column now && old.terms().fits(term, now))) {
                 String change = now(column).isEmpty() ? "dropped" : "changed the type of";
                 draft.skipTo(draft.instant + 1);
                 new IndexFailed(index.id(), "The source has " + change + " the column '" + column.name() + "'")
@@ -76,8 +73,14 @@ public record SchemaFollowed(Schema schema) implements Change {
     private Optional<Column> now(Column old) {
         return FieldPaths.withId(schema, old.id())
                 .filter(column ->
-                        !column.type().nested() && FieldPaths.idsTo(column).equals(FieldPaths.idsTo(old)))
+                        isLike(column, old) && FieldPaths.idsTo(column).equals(FieldPaths.idsTo(old)))
                 .map(Following::indexed);
+    }
+
+    private static boolean isLike(Column column, Column old) {
+        return old.type() instanceof Type.MapOf
+                ? column.type() instanceof Type.MapOf
+                : !column.type().nested();
     }
 
     private List<Column> now(List<Column> old) {

@@ -115,6 +115,10 @@ final class Cursor {
         return pages.damaged(problem, null);
     }
 
+    DamagedObjectException unfit(RuntimeException cause) {
+        return unfit(pages, cause);
+    }
+
     static DamagedObjectException unfit(Pages pages, RuntimeException cause) {
         return pages.damaged("a value does not fit the table's type: " + cause.getMessage(), cause);
     }

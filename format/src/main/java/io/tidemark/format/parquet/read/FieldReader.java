@@ -5,12 +5,14 @@ import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
+import io.tidemark.format.schema.Variants;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles one field of a row from the cursors of its stored columns. Cursors are indexed as in the projection. */
@@ -34,6 +36,28 @@ sealed interface FieldReader {
                 throw cursors[cursor].damaged(Projection.NULL_IN_REQUIRED);
             }
             return value;
+        }
+    }
+
+    /** A time that no type of a table holds exactly, from its number. */
+    record Counted(FieldReader number, LongFunction<Object> time) implements FieldReader {
+        @Override
+        public @Nullable Object read(Cursor[] cursors) {
+            return number.read(cursors) instanceof Long count ? time.apply(count) : null;
+        }
+    }
+
+    record OfVariant(Nested stored) implements FieldReader {
+        @Override
+        public @Nullable Object read(Cursor[] cursors) {
+            if (!(stored.read(cursors) instanceof Map<?, ?> parts)) {
+                return null;
+            }
+            try {
+                return Variants.json(parts);
+            } catch (RuntimeException malformed) {
+                throw cursors[stored.firstCursor()].unfit(malformed);
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package io.tidemark.format.parquet.read;
 import io.tidemark.core.NoRoomException;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.key.KeyedValues;
 import io.tidemark.format.key.TextFunction;
 import io.tidemark.format.key.TextMapper;
 import io.tidemark.format.parquet.page.Page;
@@ -10,6 +11,7 @@ import io.tidemark.format.parquet.page.PageStream;
 import io.tidemark.format.parquet.page.PlainValues;
 import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -22,6 +24,8 @@ final class KeyColumn {
 
     private final FieldReader.@Nullable Flat flat;
     private final FieldReader.@Nullable Inner inner;
+    private final @Nullable AssembledValues assembled;
+    private final Type type;
     private final @Nullable TextMapper functions;
     private final boolean inList;
     private final boolean last;
@@ -50,6 +54,7 @@ final class KeyColumn {
 
     KeyColumn(
             Column column,
+            @Nullable String key,
             List<TextFunction> functions,
             FieldReader reader,
             boolean last,
@@ -59,6 +64,9 @@ final class KeyColumn {
         this.unmapped = buffers.get();
         this.known = buffers.get();
         this.functions = functions.isEmpty() ? null : new TextMapper(functions);
+        this.type =
+                key == null ? column.type() : KeyedValues.typeIn(column, key).orElseThrow();
+        this.assembled = AssembledValues.of(reader, key == null ? value -> value : KeyedValues.reader(column, key));
         this.inList = column.inList();
         this.last = last;
         this.inner = reader instanceof FieldReader.Inner levels ? levels : null;
@@ -66,7 +74,7 @@ final class KeyColumn {
         this.flat = field instanceof FieldReader.Flat stored ? stored : null;
         if (field instanceof FieldReader.Constant constant && (inner != null || !inList)) {
             Object same = constant.value();
-            known.put(column.type(), this.functions == null || same == null ? same : this.functions.apply(same), last);
+            known.put(type, this.functions == null || same == null ? same : this.functions.apply(same), last);
             known.endKey();
             longestKnown = known.sizeInBytes();
         }
@@ -82,7 +90,9 @@ final class KeyColumn {
     }
 
     void start(GroupScan.OpenGroup group, int row) {
-        if (inner != null) {
+        if (assembled != null) {
+            assembled.start(group, row);
+        } else if (inner != null) {
             pages = group.columns().get(inner.cursor());
             walkTo(pages, row);
         } else if (flat != null) {
@@ -95,6 +105,9 @@ final class KeyColumn {
 
     /** How many rows can be encoded next: at least one, all begun in one page, and not far over the budget. */
     int available(int budgetBytes) {
+        if (assembled != null) {
+            return assembled.available(budgetBytes);
+        }
         int multiplied = 1 + budgetBytes / (longestKnown + 1);
         if (pages == null) {
             return multiplied;
@@ -133,7 +146,12 @@ final class KeyColumn {
         rowsWanted = rows;
         rowsBegun = 0;
         rowsEnded = true;
-        if (pages == null) {
+        if (assembled != null) {
+            assembled.take(rows, next -> {
+                keys.put(type, functions == null || next == null ? next : functions.apply(next), last);
+                keys.endKey();
+            });
+        } else if (pages == null) {
             KeyBatch constant = known.batch();
             for (int i = 0; i < rows && !inList; i++) {
                 keys.putEncoded(constant, 0);

@@ -9,6 +9,7 @@ import io.tidemark.format.key.ElementKeys;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.key.KeyFilter;
+import io.tidemark.format.key.KeySplitter;
 import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.key.TextFunction;
 import io.tidemark.format.parquet.value.Conversion;
@@ -39,6 +40,7 @@ public final class KeyScan {
     private final KeyBuffer joinedCarried;
     private final CoveringKeys covering;
     private final @Nullable ElementKeys elements;
+    private final @Nullable KeySplitter splitter;
     private Allowance account = Allowance.CLAIMED;
     private @Nullable KeyFilter sought;
 
@@ -48,6 +50,7 @@ public final class KeyScan {
             Projection projection,
             List<Column> projected,
             int keyColumns,
+            Map<Integer, String> mapKeys,
             Map<Integer, List<TextFunction>> functions) {
         this.location = file.stored().location();
         Allowance counted = bytes -> account.take(bytes);
@@ -55,13 +58,17 @@ public final class KeyScan {
         this.joined = new KeyBuffer(memory);
         this.joinedCarried = new KeyBuffer(memory);
         this.covering = new CoveringKeys(memory);
-        this.elements = projected.stream().anyMatch(Column::inList) ? new ElementKeys(projected, joined, memory) : null;
+        this.splitter = KeySplitter.of(functions, keyColumns);
+        this.elements = splitter != null || projected.stream().anyMatch(Column::inList)
+                ? new ElementKeys(projected, joined, memory)
+                : null;
         this.keyColumns = keyColumns;
         this.groups =
                 new GroupScan(file, projection, counted.after(file.stored().heapRoom())).reusingDictionaries();
         for (int i = 0; i < projected.size(); i++) {
             columns.add(new KeyColumn(
                     projected.get(i),
+                    mapKeys.get(i),
                     functions.getOrDefault(i, List.of()),
                     projection.reader(i),
                     i == keyColumns - 1 || i == projected.size() - 1,
@@ -170,7 +177,7 @@ public final class KeyScan {
     private void joinElements(
             int position, int rows, @Nullable KeyBatch carried, ElementKeys target, Consumer<KeyBatch> consumer) {
         KeyColumn[] parts = columns.subList(0, keyColumns).toArray(KeyColumn[]::new);
-        KeyColumn list = Stream.of(parts).filter(KeyColumn::inList).findFirst().orElseThrow();
+        KeyColumn list = Stream.of(parts).filter(KeyColumn::inList).findFirst().orElse(null);
         Stream.of(parts).forEach(part -> part.encode(rows));
         KeyFilter wanted = sought == null ? KeyFilter.ANY : sought;
         int firstRow = 0;
@@ -181,21 +188,23 @@ public final class KeyScan {
             long rowBytes = 0;
             boolean more = hasElement(parts, list, row);
             for (boolean standIn = !more && target.keyForEveryRow(); more || standIn; standIn = false) {
-                int start = joined.sizeInBytes();
-                for (KeyColumn part : parts) {
-                    part.put(row, more, joined);
-                }
-                long keyBytes = (long) BYTES_PER_ENTRY + joined.sizeInBytes() - start;
-                madeBytes += keyBytes;
-                if (target.endKey(wanted)) {
-                    madeBytes += carriedBytes;
-                    rowBytes += keyBytes + carriedBytes;
-                }
-                if (madeBytes >= BATCH_BYTES) {
-                    checkRow(position + row, rowBytes);
-                    give(target, carried, firstRow, consumer);
-                    firstRow = row;
-                    madeBytes = 0;
+                for (boolean put = putFirst(parts, row, more);
+                        put;
+                        put = splitter != null && splitter.putNext(joined)) {
+                    long keyBytes = (long) BYTES_PER_ENTRY
+                            + joined.sizeInBytes()
+                            - joined.batch().offsets()[joined.count()];
+                    madeBytes += keyBytes;
+                    if (target.endKey(wanted)) {
+                        madeBytes += carriedBytes;
+                        rowBytes += keyBytes + carriedBytes;
+                    }
+                    if (madeBytes >= BATCH_BYTES) {
+                        checkRow(position + row, rowBytes);
+                        give(target, carried, firstRow, consumer);
+                        firstRow = row;
+                        madeBytes = 0;
+                    }
                 }
                 more = hasElement(parts, list, row);
             }
@@ -204,8 +213,23 @@ public final class KeyScan {
         give(target, carried, firstRow, consumer);
     }
 
-    private static boolean hasElement(KeyColumn[] parts, KeyColumn list, int row) {
-        boolean has = list.hasElement(row);
+    /** Puts the key of a row's next element, or of its first word or trigram. Returns false if it has none of those. */
+    private boolean putFirst(KeyColumn[] parts, int row, boolean ofElement) {
+        for (int i = 0; i < parts.length; i++) {
+            parts[i].put(row, ofElement, joined);
+            if (splitter != null) {
+                splitter.afterTerm(i, joined);
+            }
+        }
+        if (splitter == null) {
+            return true;
+        }
+        splitter.take(joined);
+        return splitter.putNext(joined);
+    }
+
+    private static boolean hasElement(KeyColumn[] parts, @Nullable KeyColumn list, int row) {
+        boolean has = list != null && list.hasElement(row);
         for (KeyColumn part : parts) {
             part.requireElement(row, has);
         }

@@ -16,6 +16,7 @@ import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.schema.Values;
+import io.tidemark.format.schema.Variants;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -158,7 +160,9 @@ public final class Projection {
         FieldReader reader = new FieldReader.Constant(null);
         for (int depth = 0; depth < path.size(); depth++) {
             Column.Step step = path.get(depth);
-            Column own = new Column(step.id(), step.name(), type, false).with(column.olderFiles());
+            Column own = new Column(step.id(), step.name(), type, false)
+                    .with(column.olderFiles())
+                    .asVariant(column.variant());
             List<FileField> among = parent == null ? fields : parent.children();
             if (step.element()) {
                 list = parent;
@@ -257,6 +261,15 @@ public final class Projection {
     private FieldReader readerOf(Column column, FileField field, String name, boolean neverNull) {
         Type type = column.type();
         int first = sources.size();
+        if (column.variant() && !isUntyped(field)) {
+            if (field.shape() != Shape.STRUCT
+                    || field.children().stream().noneMatch(part -> part.name().equals("metadata"))) {
+                throw new DamagedObjectException(
+                        location,
+                        "column '" + name + "' is " + describe(field) + " in the file, but a variant in the table");
+            }
+            return new FieldReader.OfVariant((FieldReader.Nested) asStored(field, name));
+        }
         if (field.shape() != shape(type) && !isUntyped(field)) {
             throw wrongType(column, field, name);
         }
@@ -293,6 +306,31 @@ public final class Projection {
         }
         return new FieldReader.Nested(
                 column, field, children, first, sources.size(), binding.unchecked() && binding.matchesByName());
+    }
+
+    /** The parts of a variant have no ids, and each file shreds it in its own way. */
+    private FieldReader asStored(FileField field, String name) {
+        int first = sources.size();
+        Column part = new Column(0, name, field.type(), false);
+        if (field.shape() != Shape.FLAT) {
+            List<FieldReader> children = field.children().stream()
+                    .map(child -> asStored(child, name))
+                    .toList();
+            return new FieldReader.Nested(part, field, children, first, sources.size(), false);
+        }
+        Leaf leaf = field.firstLeaf();
+        LongFunction<Object> time = switch (leaf.meaning().kind()) {
+            case TIME_MICROS -> Variants::timeOfDay;
+            case NANOS -> nanos -> Variants.ofNanos(nanos, field.type() == Type.Primitive.TIMESTAMPTZ);
+            default -> null;
+        };
+        Conversion conversion = Conversions.of(leaf, time == null ? field.type() : Type.Primitive.LONG);
+        if (conversion == null) {
+            throw wrongType(part, field, name);
+        }
+        sources.add(new Source(leaf, null, false, List.of()));
+        FieldReader reader = new FieldReader.Flat(first, conversion, false);
+        return time == null ? reader : new FieldReader.Counted(reader, time);
     }
 
     private Conversion inOurCalendar(Conversion stored, Leaf leaf, Type type) {
