@@ -9,6 +9,7 @@ import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaCodeUnitAccess;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.Slice;
@@ -17,6 +18,7 @@ import io.tidemark.engine.Storage;
 import io.tidemark.engine.task.StorageTask;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.timeline.state.FileSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -149,6 +151,20 @@ class ArchitectureTest {
 
     private static String outermost(JavaClass type) {
         return type.getEnclosingClass().map(ArchitectureTest::outermost).orElse(type.getSimpleName());
+    }
+
+    /** Two threads that begin with the interface and with that class would wait for each other. */
+    @Test
+    void noInterfaceWithADefaultMethodMakesANamedClassOfItsOwnAsItIsInitialized() {
+        assertThat(productClassesWith(type -> type.isInterface()
+                        && type.getMethods().stream()
+                                .anyMatch(method -> Collections.disjoint(
+                                        method.getModifiers(), Set.of(JavaModifier.ABSTRACT, JavaModifier.STATIC)))
+                        && type.getStaticInitializer().stream()
+                                .flatMap(initializer -> initializer.getConstructorCallsFromSelf().stream())
+                                .map(call -> call.getTargetOwner())
+                                .anyMatch(made -> !made.isAnonymousClass() && made.isAssignableTo(type.getName()))))
+                .isEmpty();
     }
 
     @Test

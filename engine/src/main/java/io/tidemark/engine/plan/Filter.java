@@ -18,12 +18,42 @@ public sealed interface Filter {
     Filter EVERY_ROW = new AllOf(List.of());
     Filter NO_ROW = new AnyOf(List.of());
 
-    record AllOf(List<Filter> terms) implements Filter {}
+    record AllOf(List<Filter> terms) implements Filter {
+        @Override
+        public List<Filter> conjuncts() {
+            return terms.stream().flatMap(term -> term.conjuncts().stream()).toList();
+        }
 
-    record AnyOf(List<Filter> alternatives) implements Filter {}
+        @Override
+        public Stream<Comparison> comparisons() {
+            return terms.stream().flatMap(Filter::comparisons);
+        }
+    }
+
+    record AnyOf(List<Filter> alternatives) implements Filter {
+        @Override
+        public List<Filter> conjuncts() {
+            return List.of(this);
+        }
+
+        @Override
+        public Stream<Comparison> comparisons() {
+            return alternatives.stream().flatMap(Filter::comparisons);
+        }
+    }
 
     /** It narrows nothing. */
-    record Not(Filter negated) implements Filter {}
+    record Not(Filter negated) implements Filter {
+        @Override
+        public List<Filter> conjuncts() {
+            return List.of(this);
+        }
+
+        @Override
+        public Stream<Comparison> comparisons() {
+            return negated.comparisons();
+        }
+    }
 
     /** A condition on one term, whose field is known by its id. If the term has many values in a row, any of them may meet it. */
     record Comparison(IndexTerms term, Condition condition) implements Filter {
@@ -48,6 +78,16 @@ public sealed interface Filter {
 
         public static Comparison isNull(IndexTerms term) {
             return new Comparison(term, new Condition.IsNull());
+        }
+
+        @Override
+        public List<Filter> conjuncts() {
+            return List.of(this);
+        }
+
+        @Override
+        public Stream<Comparison> comparisons() {
+            return Stream.of(this);
         }
 
         public Column field() {
@@ -80,23 +120,13 @@ public sealed interface Filter {
         return others.size() == 1 ? others.getFirst() : new AnyOf(others);
     }
 
-    /** Its parts that must all hold. */
-    default List<Filter> conjuncts() {
-        return this instanceof AllOf all
-                ? all.terms().stream()
-                        .flatMap(term -> term.conjuncts().stream())
-                        .toList()
-                : List.of(this);
-    }
+    // A default method would make each record's initialization wait for that of the constants above, which can
+    // deadlock.
 
-    default Stream<Comparison> comparisons() {
-        return switch (this) {
-            case AllOf all -> all.terms().stream().flatMap(Filter::comparisons);
-            case AnyOf any -> any.alternatives().stream().flatMap(Filter::comparisons);
-            case Not not -> not.negated().comparisons();
-            case Comparison comparison -> Stream.of(comparison);
-        };
-    }
+    /** Its parts that must all hold. */
+    List<Filter> conjuncts();
+
+    Stream<Comparison> comparisons();
 
     static List<Comparison> comparisonsAmong(List<Filter> filters) {
         return filters.stream()
