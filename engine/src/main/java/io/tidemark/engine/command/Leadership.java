@@ -12,6 +12,7 @@ import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.merge.KeyReservations;
 import io.tidemark.engine.merge.MarkerRuns;
+import io.tidemark.engine.merge.PeakKeeper;
 import io.tidemark.engine.merge.RankHistory;
 import io.tidemark.engine.repair.AbsentStores;
 import io.tidemark.engine.repair.NewDeletes;
@@ -62,6 +63,8 @@ public record Leadership(
         indexes.start();
         jobs.start();
         new MarkerRuns(term).start();
+        RankHistory ranks = new RankHistory(term);
+        new PeakKeeper(term, ranks).start();
         AbsentStores absentStores = new AbsentStores(term, follower::retake);
         absentStores.start();
         ReadPins readPins = new ReadPins(term);
@@ -81,7 +84,7 @@ public record Leadership(
                 new AlterationGate(term),
                 new CommitCopies(term.state().leader().epoch()),
                 new CommitQueue(term),
-                new RankHistory(term),
+                ranks,
                 new KeyReservations(term.scheduler()),
                 reader);
     }

@@ -90,7 +90,7 @@ record RankedCommit(Leadership leader, List<OfferedPart> parts, boolean byEquali
                 .with(new RankedWrites(
                         Map.of(),
                         writes.greatest(),
-                        runs.ofCommit(markers, new Output(state.paths().upload(upload, "")))));
+                        runs.of(markers, new Output(state.paths().upload(upload, "")))));
     }
 
     private Verdicts judge(CommitWrites writes) {

@@ -39,7 +39,7 @@ public record MarkerRuns(Term term) {
     }
 
     /** @param markers in order, and not empty */
-    public MarkerRun ofCommit(List<Marker> markers, Output output) {
+    public MarkerRun of(List<Marker> markers, Output output) {
         long now = term.scheduler().nowMillis();
         return areStored(markers)
                 ? StoredMarkers.write(term.node(), nameIn(output), markers.stream(), now)
@@ -66,9 +66,7 @@ public record MarkerRuns(Term term) {
             Map<Long, MarkerRun> runs = toMerge(job.snapshot());
             if (!runs.isEmpty()) {
                 List<Iterator<Marker>> inputs = runs.values().stream()
-                        .map(run -> run.location() == null
-                                ? run.held().iterator()
-                                : new StoredMarkers(term.node(), run).all())
+                        .map(run -> StoredMarkers.all(term.node(), run))
                         .toList();
                 long timeMillis = runs.values().iterator().next().timeMillis();
                 MarkerRun merged =

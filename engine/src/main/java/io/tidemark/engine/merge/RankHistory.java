@@ -1,10 +1,12 @@
 package io.tidemark.engine.merge;
 
+import io.tidemark.engine.Settings;
 import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableState;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,7 @@ public final class RankHistory {
     private final RecentRanks recent;
     private final AtomicBoolean absorbing = new AtomicBoolean();
     private volatile Link absorbed;
+    private final AtomicLong absorbedKeys = new AtomicLong();
 
     /** Only the sequencer's thread uses it. */
     private Link last;
@@ -55,11 +58,19 @@ public final class RankHistory {
         this.term = term;
         this.recent = new RecentRanks(
                 term.scheduler().heap(),
-                state.schema().ranked() ? term.settings().tailHeapKeys() / SHARE_OF_TAIL_KEYS : 0,
+                state.schema().ranked() ? mostKeys(term.settings()) : 0,
                 state.tail().ranks().greatest());
         this.last = new Link(state.instant(), new Removal());
         this.absorbed = last;
         var unused = term.sequencer().ended().whenComplete((_, _) -> recent.close());
+    }
+
+    static long mostKeys(Settings settings) {
+        return settings.tailHeapKeys() / SHARE_OF_TAIL_KEYS;
+    }
+
+    long absorbedKeys() {
+        return absorbedKeys.get();
     }
 
     RecentRanks recent() {
@@ -115,6 +126,7 @@ public final class RankHistory {
     private void absorb(Effect effect) {
         switch (effect) {
             case Writes(CommitWrites writes, BitSet written, long[] rows) -> {
+                absorbedKeys.addAndGet(rows.length);
                 for (int from = 0; from < rows.length; from += KEYS_PER_STEP) {
                     recent.note(writes.keys(), from, Math.min(rows.length, from + KEYS_PER_STEP), written, rows);
                 }

@@ -2,8 +2,11 @@ package io.tidemark.engine.merge;
 
 import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
+import io.tidemark.format.schema.Rank;
+import io.tidemark.timeline.state.Marker;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -23,8 +26,12 @@ final class RecentRanks implements AutoCloseable {
     private final Heap.Claim memory;
     private final @Nullable Shard[] shards;
     private final int mostSlots;
-    private long firstFloor;
     private boolean closed;
+
+    /** No row that it has not been told of has a greater rank. */
+    private long unseen;
+
+    private boolean hasForgotten;
 
     /** @param greatest of all the rows that it will not be told of */
     RecentRanks(Heap heap, long mostKeys, long greatest) {
@@ -32,7 +39,7 @@ final class RecentRanks implements AutoCloseable {
         this.memory = heap.claim(HeapAccount.RECENT_RANKS);
         this.shards = new Shard[Math.clamp(slots / SLOTS_PER_SHARD, 1, 1 << 12)];
         this.mostSlots = Math.clamp(slots / shards.length, LEAST_SLOTS, 1 << 24);
-        this.firstFloor = greatest;
+        this.unseen = greatest;
     }
 
     /**
@@ -44,7 +51,7 @@ final class RecentRanks implements AutoCloseable {
         for (int key = fromKey; key < toKey; key++) {
             Shard shard = shardOf(keys.high(key));
             int slot = shard.slotOf(keys.high(key), keys.low(key));
-            long bound = shard.has(slot) ? shard.rank(slot) : shard.floor;
+            long bound = boundAt(shard, slot);
             if (bound > writes.unaffectedByRowsUpTo(key)) {
                 if (shard.exact.get(slot)) {
                     rows[key] = bound;
@@ -55,15 +62,62 @@ final class RecentRanks implements AutoCloseable {
         }
     }
 
+    private long boundAt(Shard shard, int slot) {
+        if (shard.exact.get(slot)) {
+            return shard.rank(slot);
+        }
+        return Math.max(Math.max(unseen, shard.floor), shard.has(slot) ? shard.rank(slot) : Rank.LEAST);
+    }
+
+    /** Tells it of rows from before its term, which may have been replaced since. */
+    synchronized void noteBounds(List<Marker> rows) {
+        for (Marker row : closed ? List.<Marker>of() : rows) {
+            Shard shard = shardWithRoom(row.high());
+            int slot = shard.slotOf(row.high(), row.low());
+            if (!shard.exact.get(slot) && (!shard.has(slot) || shard.rank(slot) < row.rank())) {
+                shard.put(row.high(), row.low(), row.rank(), false);
+            }
+        }
+    }
+
+    /** Once it has the bounds of all rows from before its term that are above this rank. */
+    synchronized void lowerUnseenTo(long rank) {
+        unseen = hasForgotten ? unseen : Math.min(unseen, rank);
+    }
+
+    /** Adds about so many of the highest entries to the list, and returns a bound for all other rows. */
+    long highest(int count, List<Marker> found) {
+        long floor;
+        synchronized (this) {
+            floor = unseen;
+        }
+        for (int number = 0; number < shards.length; number++) {
+            floor = Math.max(floor, highestOf(number, Math.ceilDiv(count, shards.length), found));
+        }
+        long bound = floor;
+        found.removeIf(entry -> entry.rank() <= bound);
+        return bound;
+    }
+
+    private synchronized long highestOf(int number, int count, List<Marker> found) {
+        if (!(shards[number] instanceof Shard shard)) {
+            return unseen;
+        }
+        long[] ranks = shard.filledSlots().mapToLong(shard::rank).sorted().toArray();
+        long floor = Math.max(
+                Math.max(unseen, shard.floor), ranks.length > count ? ranks[ranks.length - count - 1] : Rank.LEAST);
+        shard.filledSlots()
+                .filter(slot -> shard.rank(slot) > floor)
+                .mapToObj(shard::entry)
+                .forEach(found::add);
+        return floor;
+    }
+
     /** Takes the ranks that a commit has left for those of these keys that it wrote. */
     synchronized void note(DigestTable keys, int fromKey, int toKey, BitSet written, long[] rows) {
         for (int key = fromKey; key < toKey && !closed; key++) {
             if (written.get(key)) {
-                Shard shard = shardOf(keys.high(key));
-                if (shard.isFull()) {
-                    makeRoom(shard);
-                }
-                shard.put(keys.high(key), keys.low(key), rows[key], true);
+                shardWithRoom(keys.high(key)).put(keys.high(key), keys.low(key), rows[key], true);
             }
         }
     }
@@ -76,7 +130,8 @@ final class RecentRanks implements AutoCloseable {
     synchronized void forget(long greatest) {
         Arrays.fill(shards, null);
         memory.close();
-        firstFloor = greatest;
+        unseen = greatest;
+        hasForgotten = true;
     }
 
     @Override
@@ -89,8 +144,16 @@ final class RecentRanks implements AutoCloseable {
         int number = (int) Math.unsignedMultiplyHigh(high, shards.length);
         Shard shard = shards[number];
         if (shard == null) {
-            shard = new Shard(firstFloor);
+            shard = new Shard();
             shards[number] = shard;
+        }
+        return shard;
+    }
+
+    private Shard shardWithRoom(long high) {
+        Shard shard = shardOf(high);
+        if (shard.isFull()) {
+            makeRoom(shard);
         }
         return shard;
     }
@@ -111,16 +174,12 @@ final class RecentRanks implements AutoCloseable {
     private static final class Shard {
         private static final int SAMPLES = 64;
 
-        /** No row whose key it lacks has a greater rank. */
-        long floor;
+        /** No entry that has given way had a greater rank. */
+        long floor = Rank.LEAST;
 
         BitSet exact = new BitSet();
         private long[] words = new long[LEAST_SLOTS * WORDS];
         private int count;
-
-        Shard(long floor) {
-            this.floor = floor;
-        }
 
         int slots() {
             return words.length / WORDS;
@@ -136,6 +195,14 @@ final class RecentRanks implements AutoCloseable {
 
         long rank(int slot) {
             return words[slot * WORDS + 2];
+        }
+
+        Marker entry(int slot) {
+            return new Marker(words[slot * WORDS], words[slot * WORDS + 1], rank(slot));
+        }
+
+        IntStream filledSlots() {
+            return IntStream.range(0, slots()).filter(this::has);
         }
 
         int slotOf(long high, long low) {
@@ -157,12 +224,8 @@ final class RecentRanks implements AutoCloseable {
 
         /** About a quarter of the entries have at most this rank. */
         long lowRank() {
-            long[] some = IntStream.range(0, slots())
-                    .filter(this::has)
-                    .limit(SAMPLES)
-                    .mapToLong(this::rank)
-                    .sorted()
-                    .toArray();
+            long[] some =
+                    filledSlots().limit(SAMPLES).mapToLong(this::rank).sorted().toArray();
             return some[some.length / 4];
         }
 

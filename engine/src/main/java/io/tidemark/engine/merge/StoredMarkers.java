@@ -137,8 +137,12 @@ record StoredMarkers(Storage node, MarkerRun run) {
         return found;
     }
 
-    /** In order. */
-    Iterator<Marker> all() {
+    /** In order, whether or not the run is stored. */
+    static Iterator<Marker> all(Storage node, MarkerRun run) {
+        return run.location() == null ? run.held().iterator() : new StoredMarkers(node, run).all();
+    }
+
+    private Iterator<Marker> all() {
         return IntStream.iterate(0, page -> page < pages(), page -> page + PAGES_PER_READ)
                 .boxed()
                 .flatMap(first ->

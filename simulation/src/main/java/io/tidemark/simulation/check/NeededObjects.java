@@ -4,6 +4,7 @@ import io.tidemark.format.run.Shard;
 import io.tidemark.format.tail.PartKeys;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.Peaks;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
 import io.tidemark.timeline.state.VectorRef;
@@ -53,6 +54,9 @@ final class NeededObjects {
         state.tail().ranks().markers().values().stream()
                 .flatMap(run -> Stream.ofNullable(run.location()))
                 .forEach(needWithTwin);
+        if (state.tail().ranks().peaks() instanceof Peaks peaks && peaks.run().location() instanceof String location) {
+            needWithTwin.accept(location);
+        }
         Consumer<Shard> need = shard -> needed.add(shard.slice().location());
         for (Index index : state.indexes().values()) {
             index.coverage()

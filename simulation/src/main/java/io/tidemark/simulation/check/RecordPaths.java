@@ -53,6 +53,7 @@ final class RecordPaths {
         switch (change) {
             case Fenced _ -> {
                 world.reachIf(before.leader().epoch() > 0, RarePath.TAKEOVER);
+                world.reachIf(before.tail().ranks().peaks() != null, RarePath.TAKEOVER_WITH_PEAKS);
                 world.reachIf(
                         before.pins().values().stream().anyMatch(pin -> pin.kind() == Pin.Kind.LOG),
                         RarePath.TAKEOVER_DURING_SETTLING);

@@ -30,6 +30,18 @@ final class MergeMutations {
                     "Record none",
                     new Edit("RankedWrites", "Math.max(old.greatest(), greatest)", "old.greatest()")),
             new Mutation(
+                            "peaks-later-rows",
+                            "A new sequencer reads the rows that came after the peaks, before it trusts their floor",
+                            "Leave them out",
+                            new Edit("PeakKeeper", "note(rowsOf(state.schema(), file));", ""))
+                    .shownBy("MergedWritesTest#aClockThatIsYearsAhead*"),
+            new Mutation(
+                            "peaks-themselves",
+                            "It also takes in the peaks",
+                            "Take only their floor",
+                            new Edit("PeakKeeper", "note(StoredMarkers.all(term.node(), peaks.run()));", ""))
+                    .shownBy("MergedWritesTest#aClockThatIsYearsAhead*"),
+            new Mutation(
                     "late-removal",
                     "After a deletion by condition a remembered rank is only a bound",
                     "Trust it",

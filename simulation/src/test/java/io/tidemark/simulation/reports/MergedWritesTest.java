@@ -104,6 +104,35 @@ class MergedWritesTest {
     }
 
     @Test
+    void aClockThatIsYearsAheadCostsTheNextSequencerNoLookups() {
+        Settings settings = Settings.DEFAULT.with(Map.of("receipts_per_run", "64", "upkeep_millis", "20000"));
+        Story.tell(1, RANKED, Retention.DEFAULT, settings, story -> {
+            story.write(row(-1, 9999L, "ahead", null));
+            for (int id = 0; story.state().tail().ranks().peaks() == null; id++) {
+                story.write(row(id, (long) id, "on time", null));
+                story.client.process().sleep(Duration.ofSeconds(1));
+            }
+            story.write(row(-2, 8888L, "ahead", null));
+            Machine old = story.cluster.sequencer();
+            old.crash();
+            old.restart();
+            story.await("a sequencer", () -> Client.succeeds(() -> story.write(row(-3, 10_000L, "ahead", null))));
+            story.client.process().sleep(Duration.ofSeconds(1));
+
+            Cargo onTime = story.upload(story.spec(), row(0, 500L, "on time", null));
+            Hold lookup = story.hold(call -> call.from().startsWith("server")
+                    && call.subject().endsWith(".parquet")
+                    && story.state()
+                            .retainedFiles()
+                            .anyMatch(file -> file.source().location().equals(call.subject())));
+            story.commit(onTime);
+            assertThat(lookup.isCaught()).isFalse();
+            lookup.release();
+            story.write(row(-1, 600L, "late", null), row(-2, 600L, "late", null));
+        });
+    }
+
+    @Test
     void anUpdateBehindACommitThatIsNotDurableYetKeepsItsValues() {
         Story.tell(PLAIN, story -> {
             story.write(row(1, 1L, "new", "LHR"));

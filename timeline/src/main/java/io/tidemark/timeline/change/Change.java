@@ -19,6 +19,7 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = Fenced.class, name = "fenced"),
     @JsonSubTypes.Type(value = Committed.class, name = "committed"),
     @JsonSubTypes.Type(value = MarkersMerged.class, name = "markers_merged"),
+    @JsonSubTypes.Type(value = PeaksNoted.class, name = "peaks_noted"),
     @JsonSubTypes.Type(value = CommitRejected.class, name = "commit-rejected"),
     @JsonSubTypes.Type(value = DeletionBegun.class, name = "deletion-begun"),
     @JsonSubTypes.Type(value = DeletionAdvanced.class, name = "deletion-advanced"),

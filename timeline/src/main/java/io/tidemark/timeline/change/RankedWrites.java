@@ -30,6 +30,7 @@ public record RankedWrites(
         Ranking old = draft.tail.ranks();
         draft.tail = draft.tail.with(new Ranking(
                 Math.max(old.greatest(), greatest),
-                markers == null ? old.markers() : old.markers().plus(draft.instant, markers)));
+                markers == null ? old.markers() : old.markers().plus(draft.instant, markers),
+                old.peaks()));
     }
 }

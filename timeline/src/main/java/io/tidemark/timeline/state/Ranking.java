@@ -3,6 +3,7 @@ package io.tidemark.timeline.state;
 import io.tidemark.core.Since;
 import io.tidemark.format.schema.Rank;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /**
@@ -12,14 +13,18 @@ import org.pcollections.TreePMap;
  * @param markers by the instant of their last delete. They last as long as its request is remembered.
  */
 @Since(6)
-public record Ranking(long greatest, TreePMap<Long, MarkerRun> markers) {
-    static final Ranking EMPTY = new Ranking(Rank.LEAST, TreePMap.empty());
+public record Ranking(
+        long greatest,
+        TreePMap<Long, MarkerRun> markers,
+        @Nullable Peaks peaks) {
+    static final Ranking EMPTY = new Ranking(Rank.LEAST, TreePMap.empty(), null);
 
     public Ranking with(TreePMap<Long, MarkerRun> changed) {
-        return new Ranking(greatest, changed);
+        return new Ranking(greatest, changed, peaks);
     }
 
     public Stream<String> locations() {
-        return markers.values().stream().flatMap(run -> Stream.ofNullable(run.location()));
+        return Stream.concat(markers.values().stream(), Stream.ofNullable(peaks).map(Peaks::run))
+                .flatMap(run -> Stream.ofNullable(run.location()));
     }
 }
