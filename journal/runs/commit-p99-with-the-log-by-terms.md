@@ -27,6 +27,8 @@ The code was 90118ca7, and the machine an AMD EPYC virtual one with the stores i
 [The manual](../../docs/performance/build.md#ingest-during-a-build) has the pooled figures. Only the two set-ups on a folder meet both the promise and the limit of 1.5 on the build's time.
 
 **The judge found faults in both followed runs,** and in no other. We printed only its verdict, and the reports went with the machine. That was a mistake: print `first_faults` too.
+A run of two minutes on a million rows then gave one fault: "The key index still lacks files after ingest", with 66 of 355 lookups reading up to three files directly. That is no wrong row. The run was ended before its rows were judged.
+We suspect `Trial.drain`. It takes a fresh lookup to mean that the log has the source's last snapshots, but an overlay now answers that, so `debt_files` can be zero too early. Whether the long runs had only this fault is not known.
 
 ## Where the slow writes are
 
