@@ -169,3 +169,24 @@ This is 2714a113 with 9a2ff030. Spare buffers are held weakly, a paused keeper i
 | Answers judged, and wrong ones | 4,678, 0 | 3,744, 0 |
 
 **The source's commits say nothing of Tidemark.** Their p99 was 7.6 s in run 1 and 16 s in run 2, and longer after the job than during it. They never call the cluster. The 200 writers take turns in one process, behind Iceberg's own rewrites of manifests with 240,000 entries.
+
+### Run 3: void
+
+It ran 63e35cfc, which uses a task's sorter again, and had 70% merged at 162 s, where run 2 took 189. Then our script killed the sequencer, and six seconds later its successor too.
+
+### Run 4, with the sequencer killed at 90%: 177 s
+
+This is 962a07db. It uses sorters again, puts a late piece to another store, and copies a build's last tasks off a crowded worker. The heap now has a real minimum: with only an initial size, each full collection had shrunk it, and touching it again took 5% of the CPU.
+
+| Phase | Seconds | Workers: computing, network, stolen, idle | What it waited for |
+| --- | --- | --- | --- |
+| Take-in and plan | 0 to 22 | 22%, 6%, 9%, 63% | Manifests, then footers, of which 21,000 got 503 |
+| Sorting | 22 to 115 | 55%, 22%, 14%, 9% | The cores |
+| From the last sorts to the first merges | 110 to 120 | 23%, 8%, 8%, 60% | The last sorts, and the clipping of pieces |
+| Merging | 120 to 169 | 50%, 23%, 16%, 11% | The cores |
+| The key's last merges, and closing | 169 to 173 | 7%, 5%, 8%, 80% | |
+
+The server's log has both indexes ready at 173 s. The benchmark says 177 s, since its clock ran on while it asked the dead server for its counters.
+
+**The crash added about 3 s.** The sequencer was killed at 156 s, with 70% merged, and the other server had the table 1.6 s later. The next 25% took 12.2 s, where the 25% before took 10.1 s. That is within one run: no run of this code went without a crash.
+The nodes took 16,486 core-seconds, without what the killed server had spent. Sorts had 8,575, merges 3,631, and the workers 3,487 outside tasks. The 1.94 million requests cost $1.33, and the locked steps took 166, 80 and 79 ms.
