@@ -319,7 +319,7 @@ class DeltaFollowingTest {
         followedVersions();
         version = 1;
         commit(action("add", "d"));
-        assertThat(server.source("t").differsFrom(4)).contains(true);
+        assertThat(server.source("t").history().differsFrom(4)).contains(true);
         await().ignoreExceptions()
                 .untilAsserted(() -> assertThat(LongStream.range(0, 5).mapToObj(this::rowsOrErrorAt))
                         .containsExactly(3L, 4L, ErrorCode.EXPIRED, ErrorCode.EXPIRED, 5L));
@@ -372,7 +372,7 @@ class DeltaFollowingTest {
         follow();
         commit(action("remove", "%C3%BC"));
         assertThat(column("id")).containsExactlyInAnyOrder(0, 1, 2, 3);
-        assertThat(server.source("t").differsFrom(2)).contains(false);
+        assertThat(server.source("t").history().differsFrom(2)).contains(false);
     }
 
     @ParameterizedTest
@@ -391,7 +391,7 @@ class DeltaFollowingTest {
         assertThat(column("id")).containsExactlyInAnyOrder(0, 1, 2, 3, 3);
         commit(action("remove", added));
         assertThat(column("id")).containsExactlyInAnyOrder(0, 1, 2, 3);
-        assertThat(server.source("t").differsFrom(4)).contains(false);
+        assertThat(server.source("t").history().differsFrom(4)).contains(false);
         assertThat(followedVersions()).containsExactly(1L, 2L, 3L, 4L);
     }
 
@@ -402,14 +402,14 @@ class DeltaFollowingTest {
         write(path, 3);
         commit(action("add", path));
         assertThat(column("id")).containsExactlyInAnyOrder(0, 1, 2, 3);
-        assertThat(server.source("t").differsFrom(1)).contains(false);
+        assertThat(server.source("t").history().differsFrom(1)).contains(false);
         checkpoint(List.of("a", path), false);
         commit(action("remove", "Depot%20Name=Hull/b"));
         assertThat(column("id")).hasSize(4);
-        assertThat(server.source("t").differsFrom(2)).contains(false);
+        assertThat(server.source("t").history().differsFrom(2)).contains(false);
         commit(action("remove", path));
         assertThat(column("id")).hasSize(3);
-        assertThat(server.source("t").differsFrom(3)).contains(false);
+        assertThat(server.source("t").history().differsFrom(3)).contains(false);
     }
 
     @Test
@@ -448,7 +448,7 @@ class DeltaFollowingTest {
         store.delete(List.of(PLACE + "a"));
         followedVersions();
         build("id", List.of());
-        assertThatThrownBy(() -> server.source("t").instantOf(0))
+        assertThatThrownBy(() -> server.source("t").history().instantOf(0))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
     }
 
@@ -568,7 +568,7 @@ class DeltaFollowingTest {
         whileStopped(() -> {});
 
         LongFunction<Answer> scan = at -> server.reader("t")
-                .scan(ReadOptions.LATEST.withAt(server.source("t").instantOf(at)));
+                .scan(ReadOptions.LATEST.withAt(server.source("t").history().instantOf(at)));
         LongStream.of(1, 3)
                 .forEach(at -> assertThatThrownBy(() -> scan.apply(at))
                         .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED));
@@ -774,7 +774,8 @@ class DeltaFollowingTest {
         commit(madeAt(4_000));
         var source = server.source("t");
         assertThat(Stream.of(2_000, 2_999, 3_000, 4_000)
-                        .map(time -> source.snapshotAt(source.instantAt(time).orElseThrow())
+                        .map(time -> source.history()
+                                .snapshotAt(source.history().instantAt(time).orElseThrow())
                                 .orElseThrow()))
                 .containsExactly(0L, 0L, 3L, 4L);
     }
@@ -840,9 +841,9 @@ class DeltaFollowingTest {
         follow();
         store.delete(List.of(PLACE + "a"));
         commit("{\"commitInfo\":{}}");
-        assertThatThrownBy(() -> server.source("t").differsFrom(1)).hasMessageContaining("missing");
+        assertThatThrownBy(() -> server.source("t").history().differsFrom(1)).hasMessageContaining("missing");
         commit(action("remove", "a", 1));
-        assertThat(server.source("t").differsFrom(1)).isEmpty();
+        assertThat(server.source("t").history().differsFrom(1)).isEmpty();
     }
 
     @Test
@@ -869,7 +870,7 @@ class DeltaFollowingTest {
                 .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID);
         commit(protocol("", "onlyForWriters"));
         assertThat(column("id")).hasSize(3);
-        assertThatThrownBy(() -> server.source("t").instantOf(1))
+        assertThatThrownBy(() -> server.source("t").history().instantOf(1))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
     }
 
@@ -1043,7 +1044,7 @@ class DeltaFollowingTest {
 
     private Object rowsOrErrorAt(long at) {
         try (Answer answer = server.reader("t")
-                .scan(ReadOptions.LATEST.withAt(server.source("t").instantOf(at)))) {
+                .scan(ReadOptions.LATEST.withAt(server.source("t").history().instantOf(at)))) {
             AtomicLong rows = new AtomicLong();
             answer.forEachRemaining(_ -> rows.incrementAndGet());
             return rows.get();

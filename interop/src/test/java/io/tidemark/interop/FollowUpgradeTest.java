@@ -130,15 +130,16 @@ class FollowUpgradeTest {
             long misbound = source.currentSnapshot().snapshotId();
             source.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
             server.source("parcels").catchUp();
-            assertThatThrownBy(() -> server.source("parcels").instantOf(misbound))
+            assertThatThrownBy(() -> server.source("parcels").history().instantOf(misbound))
                     .hasMessageContaining("0.3.0");
 
             agreedLevel = FeatureLevel.NEWEST;
             await().until(() -> server.table("parcels").header().level() == FeatureLevel.NEWEST);
 
-            assertThatThrownBy(() -> server.source("parcels").instantOf(misbound))
+            assertThatThrownBy(() -> server.source("parcels").history().instantOf(misbound))
                     .hasMessageContaining("expired");
             assertThat(server.source("parcels")
+                            .history()
                             .instantOf(source.currentSnapshot().snapshotId()))
                     .isPositive();
         });
@@ -169,9 +170,10 @@ class FollowUpgradeTest {
 
             upgraded = true;
 
-            assertThatThrownBy(() -> server.source("parcels").instantOf(defaulted))
+            assertThatThrownBy(() -> server.source("parcels").history().instantOf(defaulted))
                     .hasMessageContaining("expired");
             assertThat(server.source("parcels")
+                            .history()
                             .instantOf(source.currentSnapshot().snapshotId()))
                     .isPositive();
         });

@@ -411,8 +411,8 @@ class SourceClaimsTest {
         append(3);
         assertThat(ids()).containsExactly(1, 3);
         upgrade();
-        assertThatThrownBy(() -> server.source(name).instantOf(wrong)).hasMessageContaining("expired");
-        assertThat(idsAt(server.source(name).instantOf(right))).containsExactly(1);
+        assertThatThrownBy(() -> server.source(name).history().instantOf(wrong)).hasMessageContaining("expired");
+        assertThat(idsAt(server.source(name).history().instantOf(right))).containsExactly(1);
     }
 
     @Test

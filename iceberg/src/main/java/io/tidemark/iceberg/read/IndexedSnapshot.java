@@ -96,7 +96,7 @@ final class IndexedSnapshot {
             if (indexedAs(query, state).columns().stream().noneMatch(new PlanRequest(query.request())::filtersOn)) {
                 return Optional.empty();
             }
-            long at = server.source(state).instantOf(query.snapshotId());
+            long at = server.source(state).history().instantOf(query.snapshotId());
             TableState now = server.table(state.name());
             if (!now.id().equals(state.id())
                     || Following.isOutdated(now, at)

@@ -75,7 +75,7 @@ final class OverwrittenManifests {
             cache.put(doubt, doubted, 0);
         }
         if (doubted != SourceSnapshot.NO_ID) {
-            Optional<Boolean> differs = source.differsFrom(snapshot.snapshotId());
+            Optional<Boolean> differs = source.history().differsFrom(snapshot.snapshotId());
             if (differs.orElse(false)) {
                 throw ErrorCode.UNAVAILABLE.error(
                         "Table '" + state.name() + "' differs from snapshot " + snapshot.snapshotId()

@@ -59,7 +59,7 @@ record SourceTasks(Planning planning, Server server, StoreFileIO io, TableState 
             return tasks;
         }
         long snapshotId = request.json().path("snapshot-id").asLong();
-        long at = server.source(state).instantOf(snapshotId);
+        long at = server.source(state).history().instantOf(snapshotId);
         TableReader reader = server.reader(state);
         TableState now = reader.source().fresh();
         Set<String> locations = planned.stream().map(io::locate).collect(Collectors.toSet());

@@ -96,7 +96,7 @@ record SourceZeros(
     private boolean mayBeLive(Planned task, Column column) {
         long at;
         try {
-            at = server.source(state).instantOf(scan.snapshot().snapshotId());
+            at = server.source(state).history().instantOf(scan.snapshot().snapshotId());
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.EXPIRED) {
                 throw e;

@@ -26,9 +26,8 @@ final class CurrentTable {
         }
     }
 
-    /** A fresh state that is not behind what this server's reads have shown of a followed table, unless its follower is stuck. */
+    /** See {@link Server#asRead}. */
     static TableState asRead(Server server, String name) {
-        TableState table = server.table(name);
-        return table.following() != null && server.source(table).awaitRecordsOfReads() ? server.table(name) : table;
+        return server.asRead(server.table(name));
     }
 }

@@ -398,7 +398,7 @@ record ReadRoutes(Server server, Scheduler scheduler, IndexUse use, TimeTravel t
             // A later page stays at the first one's instant, though a later one may stand for the snapshot by now.
             return after.isPresent()
                     ? Optional.empty()
-                    : Optional.of(server.source(target.table()).instantToRead(snapshot.get()));
+                    : Optional.of(server.source(target.table()).history().instantToRead(snapshot.get()));
         }
         if (time.isEmpty()) {
             return at;

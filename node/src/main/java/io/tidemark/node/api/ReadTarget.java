@@ -3,7 +3,7 @@ package io.tidemark.node.api;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
-import io.tidemark.engine.cluster.server.SourceView;
+import io.tidemark.engine.cluster.server.SourceHistory;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.LatestRead;
 import io.tidemark.engine.lookup.ReadOptions;
@@ -122,7 +122,7 @@ final class ReadTarget {
     }
 
     private boolean stands(long instant, boolean latest, @Nullable List<String> columns, @Nullable String index) {
-        SourceView source = server.source(table());
+        SourceHistory source = server.source(table()).history();
         if (!source.wasFollowedWhenRead()) {
             return true;
         }

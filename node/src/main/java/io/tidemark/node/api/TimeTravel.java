@@ -41,7 +41,7 @@ final class TimeTravel {
                     table = awaitSequencerPast(table, moment, millis);
                 }
             }
-            found = server.source(table).instantAt(millis);
+            found = server.source(table).history().instantAt(millis);
         } else {
             if (!PassedTime.includes(table, millis)) {
                 table = awaitSequencerPast(table, moment, millis);

@@ -90,7 +90,9 @@ class ChangingColumnsTest {
             sourceAway = true;
             run(then, _ -> {
                 assertThat(firstVersion()).isIn("00501", "expired", "invalid");
-                if (!server.source("t").hasNewerColumnsThan(server.table("t").instant())) {
+                if (!server.source("t")
+                        .history()
+                        .hasNewerColumnsThan(server.table("t").instant())) {
                     assertThat(zipIn(server.reader("t").scan(ReadOptions.LATEST)))
                             .as("a read that accepts a lag")
                             .isIn("00502", "7");
@@ -109,7 +111,10 @@ class ChangingColumnsTest {
             target.noteSnapshotNamed();
             return server.table("t").snapshots().firstEntry().getValue().id() > 0
                     ? "expired"
-                    : read(target, ReadOptions.LATEST.withAt(server.source("t").instantOf(0)));
+                    : read(
+                            target,
+                            ReadOptions.LATEST.withAt(
+                                    server.source("t").history().instantOf(0)));
         } catch (TidemarkException e) {
             return e.code().wireName();
         }

@@ -55,7 +55,7 @@ final class SourceReads {
                         (server, _) -> scan(
                                 server,
                                 ReadOptions.LATEST.withAt(
-                                        server.source(Cluster.TABLE).instantOf(asked))));
+                                        server.source(Cluster.TABLE).history().instantOf(asked))));
                 check(reply, List.of(asked));
             }
         } catch (TidemarkException e) {

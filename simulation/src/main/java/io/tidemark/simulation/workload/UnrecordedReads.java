@@ -124,7 +124,10 @@ final class UnrecordedReads {
             try {
                 return new Page(
                         reply,
-                        server.source(Cluster.TABLE).snapshotAt(reply.instant()).orElse(SourceSnapshot.NO_ID));
+                        server.source(Cluster.TABLE)
+                                .history()
+                                .snapshotAt(reply.instant())
+                                .orElse(SourceSnapshot.NO_ID));
             } catch (TidemarkException e) {
                 throw options.namedInstant() == null ? LatestRead.failure(e) : e;
             }

@@ -450,7 +450,7 @@ class FollowedUpsertsTest {
                                 "sorted",
                                 _ -> Condition.equalTo(id),
                                 at == null ? ReadOptions.LATEST : ReadOptions.LATEST.withAt(at));
-                var unused = server.source(Cluster.TABLE).snapshotAt(count.instant());
+                var unused = server.source(Cluster.TABLE).history().snapshotAt(count.instant());
                 return Long.toString(count.count());
             } catch (TidemarkException refusal) {
                 return refusal.getMessage();

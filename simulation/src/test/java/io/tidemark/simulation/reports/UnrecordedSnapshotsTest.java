@@ -24,6 +24,7 @@ import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.ModelSources;
 import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.TableState;
@@ -203,8 +204,23 @@ class UnrecordedSnapshotsTest {
             turns.on(sequencer.context(), () -> sequencer.server().execute("t", new DropTable(false)));
             turns.user().sleep(Duration.ofMinutes(5));
 
-            assertThatThrownBy(() -> turns.on(sequencer.context(), () -> view.snapshotAt(instant)))
+            assertThatThrownBy(() ->
+                            turns.on(sequencer.context(), () -> view.history().snapshotAt(instant)))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
+        });
+    }
+
+    @Test
+    void anIndexIsDescribedWithTheDebtThatAReadHasMet() {
+        tell(() -> {
+            worker.close();
+            awaitFollower();
+            append("d");
+            assertThat(read(reader, FRESH).instant()).isGreaterThan(state().instant());
+
+            Index index = turns.on(reader.context(), () -> reader.server().index("t", "id"));
+
+            assertThat(index.coverage().debt()).isNotEmpty();
         });
     }
 

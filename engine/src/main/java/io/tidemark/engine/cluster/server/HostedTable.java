@@ -180,12 +180,12 @@ final class HostedTable implements TableSource {
 
     @Override
     public SourceVerdict compareWithSource(TableState state, long instant) {
-        return source.verify(state, instant);
+        return source.audit().verify(state, instant);
     }
 
     @Override
     public LongConsumer checkOfDeletes(TableState state, long instant) {
-        return source.checkOfDeletes(state, instant);
+        return source.audit().doubts().checkOfFiles(state, instant);
     }
 
     @Override

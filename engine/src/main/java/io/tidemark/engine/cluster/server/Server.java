@@ -248,7 +248,9 @@ public final class Server implements AutoCloseable {
 
     /** An index's latest status. A lock time follows its step by one record, so this waits a moment for it. */
     public Index index(String table, String name) {
-        TableState state = table(table);
+        TableState fresh = table(table);
+        // A ready one's debt must count the files that reads have met.
+        TableState state = fresh.index(name).ready() ? asRead(fresh) : fresh;
         Predicate<TableState> early = seen -> seen.findIndex(name)
                 .filter(index -> index.awaitsLockTime(seen.leader().epoch()))
                 .isPresent();
@@ -284,6 +286,11 @@ public final class Server implements AutoCloseable {
     public boolean follows(String name) {
         return Names.valid(name)
                 && tables.find(name).filter(table -> table.source().followed()).isPresent();
+    }
+
+    /** From a fresh state, one that is not behind what this server's reads have shown of a followed table, unless its follower is stuck. */
+    public TableState asRead(TableState fresh) {
+        return fresh.following() != null && source(fresh).awaitRecordsOfReads() ? table(fresh.name()) : fresh;
     }
 
     public SourceView source(String table) {

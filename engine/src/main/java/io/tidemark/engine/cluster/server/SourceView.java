@@ -7,25 +7,16 @@ import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.command.FollowCommand.GoOnCatchingUp;
-import io.tidemark.engine.follow.Findings;
 import io.tidemark.engine.follow.Follower;
 import io.tidemark.engine.follow.Overlay;
-import io.tidemark.engine.follow.SourceComparison;
-import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.Sources;
-import io.tidemark.engine.verify.SourceVerdict;
-import io.tidemark.format.schema.Column;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Following;
-import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.SourceName;
-import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,13 +27,9 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
-import java.util.function.LongConsumer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What a read of a followed table needs to know about the source, on any server. On other tables it costs nothing. */
+/** Brings the reads of a followed table up to its source, on any server. On other tables it costs nothing. */
 public final class SourceView {
     /**
      * Reads are held back here, where those that come meanwhile can still join. Held at the catalog's client they would wait
@@ -84,19 +71,30 @@ public final class SourceView {
 
     private final AtomicReference<@Nullable Reached> lastReached = new AtomicReference<>();
 
-    private volatile boolean foundUnguessed;
-
-    private final SourceDoubts doubts;
-    private @Nullable OverwriteChecks overwrites;
+    private final SourceAudit audit;
+    private final SourceHistory history;
 
     SourceView(Host host, HostedTable table) {
         this.host = host;
         this.table = table;
         this.scheduler = host.node().scheduler();
-        this.doubts = host.migrations().doubts(host.node(), new Means());
+        this.audit = new SourceAudit(host, table);
+        this.history = new SourceHistory(host.node().sources(), table, this, audit);
         this.catchUps = new SharedRuns<>(scheduler, GAP_OF_CATCH_UPS, this::askToCatchUp);
         this.looks = new SourceLooks(host.node(), table, this::beginCatchUp);
         this.latest = new SharedRuns<>(scheduler, GAP_OF_CATCH_UPS, this::beginInTurn);
+    }
+
+    public SourceHistory history() {
+        return history;
+    }
+
+    SourceAudit audit() {
+        return audit;
+    }
+
+    boolean hasCaughtUp() {
+        return caughtUp != null;
     }
 
     /** See {@link TableSource#ofSource}. */
@@ -174,7 +172,7 @@ public final class SourceView {
     }
 
     /** For an instant that has just been read. */
-    private TableState stateWith(long instant) {
+    TableState stateWith(long instant) {
         TableState recorded = table.known();
         return SnapshotInstants.mayAwaitItsSnapshot(recorded, instant)
                 ? looks.withNamed(recorded, instant).orElseGet(() -> freshThrough(instant))
@@ -194,7 +192,7 @@ public final class SourceView {
     private CompletableFuture<TableState> beginToFindLatest() {
         Moment start = Moment.now(scheduler);
         TableState known = table.known();
-        if (!Overlay.mayServe(known) || !doubts.areRight(known, known.instant())) {
+        if (!Overlay.mayServe(known) || !audit.doubts().areRight(known, known.instant())) {
             return scheduler.fork(() -> afterFollower(catchUps.next()));
         }
         CompletableFuture<Optional<TableState>> own =
@@ -203,7 +201,7 @@ public final class SourceView {
     }
 
     private Optional<TableState> lookUnlessWrong(TableState known) {
-        Optional<OverwriteChecks> checks = overwriteChecksOf(known);
+        Optional<OverwriteChecks> checks = audit.overwriteChecksOf(known);
         Optional<CompletableFuture<?>> begun = checks.map(each -> each.beginIfDue(known));
         Optional<TableState> found = looks.fresh();
         checks.ifPresent(each -> each.awaitCheck(begun.orElseThrow()));
@@ -270,16 +268,6 @@ public final class SourceView {
                 != null;
     }
 
-    /** For a read that has just begun. Throws {@code not_found} if the table has been dropped since, and so no longer tells. */
-    public boolean wasFollowedWhenRead() {
-        boolean followed = followed();
-        TableState known = table.known();
-        if (!followed && known.header().dropped()) {
-            throw ErrorCode.NOT_FOUND.error("Table '" + known.name() + "' has been dropped");
-        }
-        return followed;
-    }
-
     /** After this, a read of the latest instant has every commit that the source acknowledged before the call. */
     public void catchUp() {
         if (followed()) {
@@ -311,7 +299,7 @@ public final class SourceView {
     }
 
     /** Reads of a table that is far behind would take the places and the memory of all others. */
-    private <T> T awaitIdly(CompletableFuture<T> run) {
+    <T> T awaitIdly(CompletableFuture<T> run) {
         if (!scheduler.awaitDone(run, USUAL_CATCH_UP)) {
             scheduler.idle(() -> scheduler.await(run));
         }
@@ -336,150 +324,9 @@ public final class SourceView {
                 .orElse(Long.MAX_VALUE);
     }
 
-    /** A retained instant that holds the rows of one of the source's snapshots. */
-    public long instantOf(long snapshotId) {
-        return instantOf(snapshotId, false);
-    }
-
-    /** The same for a lookup or a scan, which need not wait until the log has it. */
-    public long instantToRead(long snapshotId) {
-        return instantOf(snapshotId, true);
-    }
-
-    private long instantOf(long snapshotId, boolean mayBeUnrecorded) {
-        if (!followed()) {
-            throw ErrorCode.INVALID.error(
-                    "Invalid snapshot_id: table '" + table.fresh().name() + "' follows no other table. Give at.");
-        }
-        long instant = findInstant(snapshotId, mayBeUnrecorded)
-                .orElseThrow(
-                        () -> ErrorCode.EXPIRED.error(
-                                "Table '" + table.known().name() + "' has no snapshot " + snapshotId
-                                        + ". It has expired, is from before the table was followed, or was never on the main branch."));
-        doubts.requireNoDifference(table.known(), instant);
-        return instant;
-    }
-
-    LongConsumer checkOfDeletes(TableState state, long instant) {
-        return doubts.checkOfFiles(state, instant);
-    }
-
     /** Whether that is known of all files, at an instant that this server knows. It does not wait. See {@link SourceDoubts}. */
     public boolean hasRightDeletes(long instant) {
-        return doubts.areRight(table.known(), instant);
-    }
-
-    /** Only a look at the source outdates what an earlier release has guessed, and a read of the past makes none. */
-    private void awaitLookIfMisread() {
-        if (caughtUp == null && !foundUnguessed) {
-            if (host.node().sources().mayHaveMisread(table.known())) {
-                catchUp();
-            }
-            foundUnguessed = true;
-        }
-    }
-
-    private Optional<Long> findInstant(long snapshotId, boolean mayBeUnrecorded) {
-        awaitLookIfMisread();
-        Predicate<Snapshot> wanted = snapshot -> snapshot.id() == snapshotId && snapshotId != SourceSnapshot.NO_ID;
-        return lastInstant(table.fresh(), wanted)
-                .filter(_ -> !Following.lacksDeletes(table.known()))
-                .or(() -> {
-                    if (mayBeUnrecorded) {
-                        return lastInstant(awaitIdly(beginLatest()), wanted);
-                    }
-                    catchUp();
-                    return lastInstant(table.fresh(), wanted);
-                });
-    }
-
-    /** A retained instant that holds what was current at a time, by the source's clocks. */
-    public OptionalLong instantAt(long timeMillis) {
-        catchUp();
-        TableState state = table.fresh();
-        Snapshot next = null;
-        for (Snapshot snapshot : state.snapshots().descendingMap().values()) {
-            if (snapshot.timeMillis() <= timeMillis) {
-                if (next != null && next.parentId() != snapshot.id() && snapshot.timeMillis() < timeMillis) {
-                    throw ErrorCode.EXPIRED.error(
-                            "Table '" + state.name() + "' cannot tell which snapshot its source had at "
-                                    + Instant.ofEpochMilli(timeMillis) + ": those before "
-                                    + Instant.ofEpochMilli(next.timeMillis())
-                                    + " had expired, or could not be read, when it came to them. Give a later time, or a snapshot_id.");
-                }
-                return OptionalLong.of(next == null ? state.instant() : next.instant() - 1);
-            }
-            next = snapshot;
-        }
-        return OptionalLong.empty();
-    }
-
-    /** The source's snapshot at an instant that has just been read. Empty while the source has none. */
-    public Optional<Long> snapshotAt(long instant) {
-        if (!wasFollowedWhenRead()) {
-            return Optional.empty();
-        }
-        TableState state = stateWith(instant);
-        state.checkReadable(instant);
-        doubts.requireNoDifference(state, instant);
-        return Optional.ofNullable(state.snapshots().floorEntry(SnapshotInstants.resolve(state, instant)))
-                .map(entry -> entry.getValue().id())
-                .filter(id -> id != SourceSnapshot.NO_ID);
-    }
-
-    /** See {@link Following.Notes#requireReadable}. */
-    public void requireReadable(@Nullable List<String> columns) {
-        awaitLookIfMisread();
-        if (table.known().following() instanceof Following following) {
-            following.noted().requireReadable(columns);
-        }
-    }
-
-    /**
-     * Throws {@code invalid} if a read that has begun would give today's column where its snapshot had another of that name.
-     *
-     * @param bySnapshot it named a snapshot or a time, and not an instant
-     * @param columns null for all
-     * @param index null for a scan
-     */
-    public void requireSameColumns(
-            long instant, boolean bySnapshot, @Nullable List<String> columns, @Nullable String index) {
-        TableState state = stateWith(instant);
-        if (!(state.following() instanceof Following following)
-                || following.reuses().isEmpty()) {
-            return;
-        }
-        List<Column> searched =
-                index == null ? List.of() : state.index(index).spec().terms().sources();
-        long snapshot =
-                Objects.requireNonNullElse(state.snapshots().floorKey(SnapshotInstants.resolve(state, instant)), 0L);
-        if (following.reuses().get(Following.OTHER_VALUES) instanceof Following.Reuse outdated
-                && snapshot <= outdated.lastSnapshot()) {
-            throw ErrorCode.EXPIRED.error("Instant " + instant + " has expired: the source of table '" + state.name()
-                    + "' has since changed the type or the mapping of a column");
-        }
-        for (Column column : state.schema().columns()) {
-            boolean used = columns == null
-                    || columns.stream()
-                            .anyMatch(name -> name.equals(column.name()) || name.startsWith(column.name() + "."))
-                    || searched.stream().anyMatch(source -> source.rootId() == column.id());
-            if (used
-                    && following.reuseOf(column) instanceof Following.Reuse reuse
-                    && snapshot <= reuse.lastSnapshot()
-                    && (bySnapshot || instant < reuse.noticedAt())) {
-                throw ErrorCode.INVALID.error(
-                        "Cannot read the column '" + column.name()
-                                + "' at that snapshot: its name, or that of a field in it, meant another one then. Name only other columns, or read the snapshot through /iceberg.");
-            }
-        }
-    }
-
-    /** Whether the table's columns may be of a later commit of the source than its files at this instant. */
-    public boolean hasNewerColumnsThan(long instant) {
-        return table.known().following() instanceof Following following
-                && Stream.of(Following.NEW_COLUMNS, Following.OTHER_VALUES)
-                        .map(following.reuses()::get)
-                        .anyMatch(change -> change != null && instant < change.noticedAt());
+        return audit.doubts().areRight(table.known(), instant);
     }
 
     /** Empty while the sequencer does not answer. */
@@ -508,114 +355,6 @@ public final class SourceView {
         return Optional.ofNullable(caughtUp).map(last -> last.age(scheduler)).filter(age -> age.compareTo(longest) < 0);
     }
 
-    /** Compares an instant with the source, and gives what that adds to the verification of an index. */
-    SourceVerdict verify(TableState state, long instant) {
-        if (state.following() == null) {
-            return SourceVerdict.NONE;
-        }
-        Optional<Findings> found = comparisonOf(state).compare(headFor(state), instant, SourceComparison.Depth.FOOTERS);
-        if (found.isEmpty()) {
-            return new SourceVerdict(null, Findings.unproven()::addTo);
-        }
-        return new SourceVerdict(found.get().liveRows(), ofIndex -> {
-            if (!found.get().same()) {
-                askToMend(instant);
-            }
-            return found.get().addTo(ofIndex);
-        });
-    }
-
-    /** Whether the table has other rows at a snapshot than the source has now, and will be mended. Empty if either lacks it. */
-    public Optional<Boolean> differsFrom(long snapshotId) {
-        catchUp();
-        return lastInstant(table.fresh(), snapshot -> snapshot.id() == snapshotId)
-                .flatMap(this::differsAt);
-    }
-
-    private Optional<Boolean> differsAt(long instant) {
-        return compareAndMend(
-                        instant,
-                        state -> comparisonOf(state).compare(headFor(state), instant, SourceComparison.Depth.DELETES))
-                .map(found -> !found.same());
-    }
-
-    private final class Means implements SourceDoubts.Means {
-        @Override
-        public Optional<Findings> compare(long instant, Predicate<DataFile> suspects) {
-            return compareAndMend(
-                    instant, state -> comparisonOf(state).compareAtLeast(headFor(state), instant, suspects));
-        }
-
-        @Override
-        public SourceHead look() {
-            return headFor(table.known());
-        }
-
-        @Override
-        public Sources sources() {
-            return host.node().sources();
-        }
-
-        @Override
-        public void wakeTable() {
-            if (table.known().leader().asleep()) {
-                table.wakeRequest().callHome();
-            }
-        }
-    }
-
-    private void requireNoOverwrite(long reached) {
-        TableState known = table.known();
-        overwriteChecksOf(known)
-                .ifPresent(checks ->
-                        checks.awaitNoDifference(known.instant() < reached ? table.fresh() : known, table::fresh));
-    }
-
-    private synchronized Optional<OverwriteChecks> overwriteChecksOf(TableState known) {
-        if (!(known.following() instanceof Following following)
-                || following.position() == null
-                || Following.lacksDeletes(known)) {
-            return Optional.empty();
-        }
-        if (overwrites == null) {
-            overwrites = host.node()
-                    .sources()
-                    .watch(following.source())
-                    .map(watch -> new OverwriteChecks(scheduler, watch, state -> differsAt(state.instant())))
-                    .orElse(null);
-        }
-        return Optional.ofNullable(overwrites);
-    }
-
-    private Optional<Findings> compareAndMend(long instant, Function<TableState, Optional<Findings>> compare) {
-        TableState known = table.known();
-        Optional<Findings> found = SourceComparison.needsPin(known, host.node().settings())
-                ? table.whilePinned(state -> instant < state.horizon() ? Optional.empty() : compare.apply(state))
-                : compare.apply(known);
-        if (found.isPresent() && !found.get().same()) {
-            askToMend(instant);
-        }
-        return found;
-    }
-
-    private SourceHead headFor(TableState state) {
-        return host.node()
-                .sources()
-                .look(Objects.requireNonNull(state.following()).source())
-                .seenBy(state);
-    }
-
-    private SourceComparison comparisonOf(TableState state) {
-        return new SourceComparison(host.node(), host.board(), host.lifetime(), state);
-    }
-
-    private void askToMend(long instant) {
-        host.lifetime()
-                .attempt(
-                        "Asking to mend table " + table.known().name(),
-                        () -> table.execute(new FollowCommand.DoubtInstant(instant)));
-    }
-
     void explainLostFile(String location) {
         if (followed() && Locations.isUri(location)) {
             try {
@@ -632,19 +371,11 @@ public final class SourceView {
         }
     }
 
-    private static Optional<Long> lastInstant(TableState state, Predicate<Snapshot> wanted) {
-        return state.snapshots().descendingMap().values().stream()
-                .filter(wanted)
-                .filter(snapshot -> !Following.hasLost(state, snapshot.instant()))
-                .findFirst()
-                .map(snapshot -> SnapshotInstants.toRead(state, snapshot.instant()));
-    }
-
     private long askToCatchUp() {
         Moment start = Moment.now(scheduler);
         long reached = instantIfRestingAndCurrent().orElseGet(this::awaitFollower);
-        long instant = doubts.awaitLatest(table.known(), reached, table::fresh);
-        requireNoOverwrite(instant);
+        long instant = audit.doubts().awaitLatest(table.known(), reached, table::fresh);
+        audit.requireNoOverwrite(instant);
         TableState known = table.known();
         TableState state = known.instant() < instant ? table.fresh() : known;
         noteReached(instant, Objects.requireNonNullElse(state.snapshots().floorKey(instant), 0L), start);
