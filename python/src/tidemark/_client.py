@@ -11,7 +11,7 @@ from ._index import Index
 from ._query import Order, Query, Rows, query_fields
 from ._servers import Servers
 from ._sources import Place, import_new_files, take_in, uri_of
-from ._types import BackupOutcome, BackupProgress, IndexDefinition, TableInfo
+from ._types import BackupOutcome, BackupProgress, Estimate, IndexDefinition, TableInfo
 from ._writes import write
 
 
@@ -94,6 +94,11 @@ class Table:
         }
         create_indexes(self._servers, self._path, [name], definition)
         return self.index(name)
+
+    def estimate(self, definition: IndexDefinition) -> Estimate:
+        """What building that index would take. It reads a sample of the table, and changes nothing."""
+        estimate: Estimate = self._servers.read(f"{self._path}/estimates", definition)
+        return estimate
 
     def create_indexes(self, definitions: Sequence[IndexDefinition]) -> list[Index]:
         """Starts all of the builds or none. They have one plan, and share a pass over the table's files."""

@@ -198,7 +198,7 @@ class FollowTest {
         follow();
         long plan = index("id").status().planInstant();
         TableIdentifier renamed = TableIdentifier.of("db", name + "_renamed");
-        lake.renameTable(TableIdentifier.of("db", name), renamed);
+        catalog.rename(TableIdentifier.of("db", name), renamed);
         lake.createTable(TableIdentifier.of("db", name + "_other"), SCHEMA);
         source = lake.loadTable(renamed);
         append(10, 20, "south");

@@ -1,8 +1,10 @@
 package io.tidemark.cli.index;
 
+import io.tidemark.cli.common.Durations;
 import io.tidemark.cli.common.ListedName;
 import io.tidemark.cli.common.TableBoundCommand;
 import io.tidemark.cli.common.Words;
+import io.tidemark.client.Estimate;
 import io.tidemark.client.Index;
 import io.tidemark.client.IndexDefinition;
 import io.tidemark.client.IndexStatus;
@@ -71,11 +73,25 @@ final class CreateIndex extends TableBoundCommand {
     @Option(names = "--detach", description = "Return once the build has started.")
     private boolean detach;
 
+    @Option(names = "--estimate", description = "Only say how large it would be, and how long it would take.")
+    private boolean estimates;
+
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
         String chosen = name == null ? nameFor(columns) : name;
+        IndexDefinition definition = new IndexDefinition(chosen, columns, layout, maxRowsPerSecond, include);
+        if (estimates) {
+            Estimate guess = table.estimate(definition);
+            report(
+                    guess,
+                    "Index " + chosen + " of " + Words.count(guess.rows(), "row") + " would have about "
+                            + Words.bytes(guess.bytes()) + ", and take about "
+                            + Durations.text(Duration.ofSeconds((long) Math.ceil(guess.seconds()))) + " and "
+                            + Words.count(guess.requests(), "request") + " to the store. Nothing was built.");
+            return;
+        }
         long start = System.nanoTime();
-        Index index = table.createIndex(new IndexDefinition(chosen, columns, layout, maxRowsPerSecond, include));
+        Index index = table.createIndex(definition);
         String names = table.name() + " " + chosen;
         if (detach) {
             report(

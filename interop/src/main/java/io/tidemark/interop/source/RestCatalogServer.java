@@ -182,6 +182,10 @@ public final class RestCatalogServer implements AutoCloseable {
         return requestsOfFollowers.get();
     }
 
+    public void rename(TableIdentifier from, TableIdentifier to) {
+        catalog.renameTable(from, to);
+    }
+
     @Override
     public void close() {
         http.stop(0);
