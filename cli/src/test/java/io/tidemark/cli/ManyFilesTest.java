@@ -84,7 +84,11 @@ class ManyFilesTest {
         ok("index create t id");
         assertThat(shell.rows("lookup t id 0 1")).hasSize(DAYS);
         ok("lookup t id 2");
+        assertThat(shell.rows("query t id<2 --order-by day --descending --limit 3"))
+                .hasSize(3);
+        ok("query t id=2 --count");
         ok("index verify t id");
+        ok("backup lake/backup");
         Stream.of("index status t id", "index list t", "index drop t slow", "table list", "timeline t")
                 .forEach(this::ok);
         // An own table's manifests are a stated limit.
@@ -102,7 +106,11 @@ class ManyFilesTest {
         ok("unerased t");
         assertThat(ok("scan t --format csv").lines()).hasSize(1 + 4 * (2 * FILES_A_DAY - 1));
         ok("export t lake/export");
-        Stream.of("table add-column t note:string", "table input t --missing-columns null", "table drop t --yes")
+        Stream.of(
+                        "table add-column t note:string",
+                        "table input t --missing-columns null",
+                        "table alter t --retain 2h",
+                        "table drop t --yes")
                 .forEach(this::ok);
 
         assertThat(commands()).allMatch(command -> ran.stream().anyMatch(line -> line.startsWith(command)));
