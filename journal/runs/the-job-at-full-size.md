@@ -190,3 +190,17 @@ The server's log has both indexes ready at 173 s. The benchmark says 177 s, sinc
 
 **The crash added about 3 s.** The sequencer was killed at 156 s, with 70% merged, and the other server had the table 1.6 s later. The next 25% took 12.2 s, where the 25% before took 10.1 s. That is within one run: no run of this code went without a crash.
 The nodes took 16,486 core-seconds, without what the killed server had spent. Sorts had 8,575, merges 3,631, and the workers 3,487 outside tasks. The 1.94 million requests cost $1.33, and the locked steps took 166, 80 and 79 ms.
+
+**Both indexes verified as exact,** with 31,467,680,803 rows each, which is the model's count. All 3,801 answers were right, and no lookup failed.
+The key's verification took 321 s and the postcode's 289 s. Of the first, 190 s went to the comparison with the source, whose workers were three quarters idle for its last 100 s. Each verification makes that comparison anew.
+
+| Lookups under ingest, straight after the job | The first | Median of the first ten | Then, median and slowest |
+| --- | ---: | ---: | ---: |
+| A whole row by key, two a second | 3.5 s | 0.46 s | 0.72 and 9.4 s |
+| 100 rows of a postcode, one in five seconds | 3.8 s | 1.2 s | 1.2 and 1.8 s |
+
+The source's writers fell behind their schedule, by up to 18 s during the job. So it met about nine tenths of the standard rate of commits.
+
+### The same lease's further questions
+
+**How long does the imported way take with 96 folders, and what do its commits wait?** And **what does it add when half of the workers fall silent?** Both depend on pieces that outgrow the workers' memory, and on 50 real links. The stores hold the table already.
