@@ -25,7 +25,7 @@ If more than half of the shards have erased rows, as after many upserts, the pur
 ## Shards
 
 An object can only be replaced whole. At 200 million rows a run had about 40 shards, so eight rows of a hash index touched a fifth of it. A merge now ends a shard after a 512th of the run, and not below 262,144 entries. It stores up to four shards while it goes on.
-At 30 billion rows a 512th is more than a range has, so nothing changes there. What the smaller shards cost a build or cold lookups on a distant store has not been measured by turns.
+At 30 billion rows a 512th is more than a range has, so nothing changes there. With 30 ms added to each request, three builds of the sorted index by turns took 20.8, 17.3 and 21.5 s with the large shards, and 20.1, 20.3 and 18.3 s with the small ones. Cold lookups had medians of 94 to 99 ms, and 91 to 107 ms. The machine was busy, so a cost of a tenth would not have shown.
 
 ## Results
 

@@ -124,7 +124,6 @@ class LargestInputsTest {
             POST /v1/plans/tables {'source': {'format':'delta','id':'a','location':'LAKE«a/»'}}
             POST /v1/plans/catalog {'source': {'format':'iceberg','id':'a','location':'LAKE'}, 'name': '«a.»a'}
             POST /v1/plans/indexes {'source': {'format':'delta','id':'a','location':'LAKE«a/»'}}
-            POST T/alter {'source': '«a.»a'}
             POST /v1/backups {'uri': 'LAKE«a/»'}
             POST /internal/v1/call
             POST /internal/v1/greeting

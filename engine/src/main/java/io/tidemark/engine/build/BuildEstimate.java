@@ -6,7 +6,6 @@ import io.tidemark.engine.Storage;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.format.run.IndexSpec;
-import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.RunSample;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.StateMachine;
@@ -31,16 +30,16 @@ public record BuildEstimate(long rows, long bytes, double seconds, long requests
     private static final long MOST_KEY_BYTES_PER_PLACE = 1 << 20;
     private static final long HEAP_BYTES = 96 << 20;
 
-    private static final double SECONDS_OF_STEPS = 0.3;
-    private static final double CORE_SECONDS_PER_ENTRY = 110e-9;
-    private static final double CORE_SECONDS_PER_HASHED_BYTE = 2e-9;
-    private static final double CORE_SECONDS_PER_SORTED_BYTE = 9e-9;
-    private static final double CORE_SECONDS_PER_FILE = 5e-3;
+    private static final double CORE_SECONDS_PER_ENTRY = 50e-9;
+    private static final double CORE_SECONDS_PER_COVERING_ENTRY = 300e-9;
+    private static final double CORE_SECONDS_PER_KEY_BYTE = 2e-9;
+    private static final double CORE_SECONDS_PER_INDEX_BYTE = 20e-9;
+    private static final double CORE_SECONDS_PER_FILE = 2e-3;
+    private static final double SECONDS_OF_STEPS = 0.1;
+    private static final double SECONDS_OF_STEPS_WITH_A_DISTANT_STORE = 0.8;
 
-    /** Sending and receiving the pieces. */
-    private static final double COST_OF_A_DISTANT_STORE = 1.5;
-
-    private static final int SLOTS_PER_CORE_WITH_A_DISTANT_STORE = 2;
+    /** A core then has up to two slots, and also sends and receives the pieces. */
+    private static final double SLOWNESS_OF_A_SLOT_WITH_A_DISTANT_STORE = 1.8;
 
     /** A piece's put, its directory and its blocks, and the shards that it becomes. */
     private static final int REQUESTS_PER_PIECE = 16;
@@ -64,20 +63,22 @@ public record BuildEstimate(long rows, long bytes, double seconds, long requests
                 ranges += read(node, index, places.get(number), number, sample);
             }
             double scale = (double) files.rows() / Math.max(1, sample.rows());
-            double perKeyByte =
-                    index.layout() == Layout.HASH ? CORE_SECONDS_PER_HASHED_BYTE : CORE_SECONDS_PER_SORTED_BYTE;
-            double coreSeconds = scale * (sample.entries() * CORE_SECONDS_PER_ENTRY + sample.keyBytes() * perKeyByte)
+            long bytes = sample.bytesFor(files.rows());
+            double perEntry = index.covering() ? CORE_SECONDS_PER_COVERING_ENTRY : CORE_SECONDS_PER_ENTRY;
+            double coreSeconds = scale * (sample.entries() * perEntry + sample.keyBytes() * CORE_SECONDS_PER_KEY_BYTE)
+                    + bytes * CORE_SECONDS_PER_INDEX_BYTE
                     + files.files() * CORE_SECONDS_PER_FILE;
             long taskRows = node.settings().taskRows();
-            int slots = board.slotsOf(Enlisting.workersFor(files.rows(), files.files(), taskRows));
-            double busy = node.store().distance().near()
-                    ? coreSeconds / Math.max(1, slots)
-                    : coreSeconds * COST_OF_A_DISTANT_STORE / Math.max(1, slots / SLOTS_PER_CORE_WITH_A_DISTANT_STORE);
+            int slots = Math.max(1, board.slotsOf(Enlisting.workersFor(files.rows(), files.files(), taskRows)));
+            double unlimited = node.store().distance().near()
+                    ? SECONDS_OF_STEPS + coreSeconds / slots
+                    : SECONDS_OF_STEPS_WITH_A_DISTANT_STORE
+                            + coreSeconds * SLOWNESS_OF_A_SLOT_WITH_A_DISTANT_STORE / slots;
             double limited = plan.maxRowsPerSecond() == 0 ? 0 : (double) files.rows() / plan.maxRowsPerSecond();
             return new BuildEstimate(
                     files.rows(),
-                    sample.bytesFor(files.rows()),
-                    Math.round(10 * (SECONDS_OF_STEPS + Math.max(busy, limited))) / 10.0,
+                    bytes,
+                    Math.round(10 * Math.max(unlimited, limited)) / 10.0,
                     files.files() * (1 + Math.ceilDiv(ranges, Math.max(1, places.size())))
                             + REQUESTS_PER_PIECE * Math.ceilDiv(files.rows(), taskRows));
         });
