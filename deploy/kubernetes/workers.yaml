@@ -40,7 +40,7 @@ spec:
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
-            - {name: TIDEMARK_JAVA_OPTS, value: "-Xmx9g -Xms4g -XX:NewSize=512m -XX:MaxNewSize=3g -XX:+UseParallelGC -XX:ActiveProcessorCount=8"}
+            - {name: TIDEMARK_JAVA_OPTS, value: "-Xmx9g -Xms9g -Xmn512m -XX:+UseParallelGC -XX:ActiveProcessorCount=8"}
           ports: [{name: http, containerPort: 7420}]
           resources:
             requests: {cpu: "8", memory: 11Gi, ephemeral-storage: 24Gi}

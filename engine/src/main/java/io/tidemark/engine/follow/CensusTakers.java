@@ -3,7 +3,6 @@ package io.tidemark.engine.follow;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Groups;
-import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -24,13 +23,13 @@ record CensusTakers(NodeContext node, Workers workers, TableState state) {
     }
 
     <R> List<R> runAll(List<? extends Task<R>> tasks) {
-        TaskGroup group = new TaskGroup(Lane.UPKEEP);
+        TaskGroup group = TaskGroup.ofOnePass();
         return Groups.mapInterleaved(node.scheduler(), tasks, atOnce(), task -> run(task, group));
     }
 
     /** For results that would not fit the heap together. Threads call {@code each} together. */
     <R> void forEach(List<? extends Task<R>> tasks, Consumer<R> each) {
-        TaskGroup group = new TaskGroup(Lane.UPKEEP);
+        TaskGroup group = TaskGroup.ofOnePass();
         node.scheduler().map(tasks, atOnce(), task -> {
             each.accept(run(task, group));
             return task;

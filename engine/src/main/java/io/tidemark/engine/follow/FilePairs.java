@@ -172,7 +172,7 @@ final class FilePairs {
                 .collect(Collectors.partitioningBy(couple -> needsRead(couple.pair)));
         byNeed.getOrDefault(false, List.of())
                 .forEach(couple -> findings.add(matchOf(couple, CompareFiles.Counts.NONE)));
-        double rowsPerTask = takers.rowsPerTask((double) state.files().live().rows(), 1.0 / 4, 4);
+        double rowsPerTask = takers.rowsPerTask((double) state.files().live().rows(), 1.0 / 4, 2);
         for (List<Couple> group : Groups.packed(
                 byNeed.getOrDefault(true, List.of()),
                 couple -> Math.max(couple.rows() / rowsPerTask, 1.0 / MOST_FILES_PER_TASK))) {

@@ -7,7 +7,6 @@ import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.job.Term;
-import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Output;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.FileSet;
@@ -79,7 +78,7 @@ public final class BoardSurveyors implements Surveyors {
     @Override
     public <R> R take(Survey<R> survey) {
         checkWanted();
-        TaskGroup group = groups.computeIfAbsent(survey.getClass(), _ -> new TaskGroup(Lane.UPKEEP));
+        TaskGroup group = groups.computeIfAbsent(survey.getClass(), _ -> TaskGroup.ofOnePass());
         CompletableFuture<Result> result = board.submit(state.id(), new TakeSurvey<>(survey), group, null);
         try {
             while (!node.scheduler().awaitDone(result, CHECK_INTERVAL)) {

@@ -70,6 +70,18 @@ class PieceExchangeTest {
     }
 
     @Test
+    void eachOtherWorkerIsGreetedOnceAndAFewAtATime() {
+        keeper.pieces().notePresent(List.of("keeper", "a", "b", "c"));
+
+        List<String> greeted = new ArrayList<>(keeper.pieces().takeStrangers(2));
+        assertThat(greeted).hasSize(2);
+        greeted.addAll(keeper.pieces().takeStrangers(2));
+
+        assertThat(greeted).containsExactlyInAnyOrder("a", "b", "c");
+        assertThat(PieceExchange.answer(keeper, PieceReply.request(List.of()))).isEmpty();
+    }
+
+    @Test
     void aSilentKeeperIsAskedOnce() {
         assertThat(mergeAsking(_ -> {
                     throw ErrorCode.UNAVAILABLE.error("No reply in time");

@@ -88,6 +88,34 @@ class SlowKeepersTest {
     }
 
     @Test
+    void aKeeperThatPausedIsAskedAgainOnceTheServerHearsFromIt() {
+        delays.put(KEEPERS.getFirst(), Duration.ofSeconds(5));
+        process.after(Duration.ofSeconds(1), () -> node.pieces().notePresent(KEEPERS.subList(1, KEEPERS.size())));
+        world.runUntil(process.launch(this::fetchARange));
+
+        node.pieces().notePresent(KEEPERS);
+
+        assertThat(node.pieces().isThere(KEEPERS.getFirst())).isTrue();
+    }
+
+    @Test
+    void aKeeperThatMissesACallIsAskedAgainSoonButOnlyOnce() {
+        String keeper = KEEPERS.getFirst();
+        world.runUntil(process.launch(() -> {
+            fetchARange();
+            delays.put(keeper, Duration.ofDays(1));
+            fetchARange();
+            assertThat(node.pieces().isThere(keeper)).isFalse();
+            process.sleep(Duration.ofSeconds(3));
+            assertThat(node.pieces().isThere(keeper)).isTrue();
+
+            fetchARange();
+            process.sleep(Duration.ofSeconds(3));
+            assertThat(node.pieces().isThere(keeper)).isFalse();
+        }));
+    }
+
+    @Test
     void aWorkersMergesFetchAFewAtATime() {
         world.runUntil(process.launch(() -> process.map(KEEPERS.subList(0, 8), 8, _ -> fetchARange())));
 

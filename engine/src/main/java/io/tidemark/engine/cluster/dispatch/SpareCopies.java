@@ -29,8 +29,7 @@ final class SpareCopies {
         Set<Lane> runDry = Stream.of(Lane.values())
                 .filter(lane -> shares.queue(lane).waiting() == 0)
                 .collect(Collectors.toSet());
-        boolean nearlyIdle = runDry.contains(Lane.BUILD)
-                && tasksRunning(seats) * SLOTS_PER_TASK_WHEN_NEARLY_IDLE <= shares.slots - shares.spareSlots;
+        boolean nearlyIdle = tasksRunning(seats) * SLOTS_PER_TASK_WHEN_NEARLY_IDLE <= shares.slots - shares.spareSlots;
         Map<TaskGroup, Integer> copied = new HashMap<>();
         seats.stream()
                 .flatMap(seat -> wantedOf(seat).stream())
@@ -47,7 +46,7 @@ final class SpareCopies {
                         && ticket.running < MOST_COPIES
                         && ((mayBeLost && ticket.running == 1 && runDry.contains(group.lane))
                                 || (crowded
-                                        && group.lane == Lane.BUILD
+                                        && runDry.contains(group.lane)
                                         && ticket.running == 1
                                         && group.mayBeOvertaken(nowNanos - ticket.startedNanos))
                                 || group.slow(nowNanos - ticket.startedNanos, copied.getOrDefault(group, 0)))) {

@@ -31,6 +31,7 @@ public final class TaskGroup {
     final Set<String> doneBy = new HashSet<>();
     long submitted;
     boolean sealed;
+    private boolean onePass;
     private long slowAtFirstNanos = UNKNOWN_SLOW_NANOS;
     private long finished;
     private long totalNanos;
@@ -62,6 +63,13 @@ public final class TaskGroup {
         return group;
     }
 
+    /** For a long pass whose tasks are submitted as others end, so that only idle workers show that it is at its end. */
+    public static TaskGroup ofOnePass() {
+        TaskGroup group = new TaskGroup(Lane.UPKEEP);
+        group.onePass = true;
+        return group;
+    }
+
     /** For a build's group that has no tasks yet. Once one of them is in trouble, every worker may try them. */
     public TaskGroup onAtMost(int workers) {
         mostWorkers = workers;
@@ -81,16 +89,16 @@ public final class TaskGroup {
         if (copied >= Math.max(FEW_COPIES, submitted / TASKS_PER_LAST_TASK) && nanos <= UNKNOWN_SLOW_NANOS) {
             return false;
         }
-        double factor = isAtItsEnd() ? SLOW_FACTOR_OF_LAST_TASKS : SLOW_FACTOR;
+        double factor = sealed && hasFewLeft() ? SLOW_FACTOR_OF_LAST_TASKS : SLOW_FACTOR;
         return nanos > Math.max(MIN_SLOW_NANOS, factor * totalNanos / finished);
     }
 
     /** The usual time is that on a full worker. An empty one takes a fraction of it, so it may well overtake a task that is not late yet. */
     boolean mayBeOvertaken(long nanos) {
-        return isAtItsEnd() && nanos > MIN_SLOW_NANOS;
+        return (onePass || (sealed && lane == Lane.BUILD)) && hasFewLeft() && nanos > MIN_SLOW_NANOS;
     }
 
-    private boolean isAtItsEnd() {
-        return sealed && (submitted - finished) * TASKS_PER_LAST_TASK <= submitted;
+    private boolean hasFewLeft() {
+        return (submitted - finished) * TASKS_PER_LAST_TASK <= submitted;
     }
 }

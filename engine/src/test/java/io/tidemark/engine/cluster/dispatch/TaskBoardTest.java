@@ -424,9 +424,14 @@ class TaskBoardTest {
         assertThat(secondsUntilCopied(Set.of(all.getFirst().id()))).isEqualTo(2);
     }
 
-    @Test
-    void idleWorkersCopyABuildsLastTasksBeforeTheyAreLateIfTheyShareAWorker() {
-        board.seal(submit(Lane.BUILD, 16));
+    @ParameterizedTest
+    @CsvSource({"BUILD", "UPKEEP"})
+    void idleWorkersCopyTheLastTasksBeforeTheyAreLateIfTheyShareAWorker(Lane lane) {
+        TaskGroup group = lane == Lane.BUILD ? new TaskGroup(lane) : TaskGroup.ofOnePass();
+        IntStream.range(0, 16).forEach(_ -> board.submit(TASK, group));
+        if (lane == Lane.BUILD) {
+            board.seal(group);
+        }
         List<Message.Assignment> ofSlow = poll("slow");
         List<Message.Assignment> ofQuick = poll("quick");
         clock.pass(Duration.ofSeconds(4));
@@ -438,7 +443,7 @@ class TaskBoardTest {
 
         board.review();
 
-        assertThat(board.queued(Lane.BUILD)).isEqualTo(2);
+        assertThat(board.queued(lane)).isEqualTo(2);
     }
 
     @Test
