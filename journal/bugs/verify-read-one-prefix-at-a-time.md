@@ -8,6 +8,10 @@ Reads that had waited 30 s failed their task. Another worker then did it, so the
 **Fix.** Both now take their tasks by turns from as many stretches of the files as run at once (`Groups.mapInterleaved`), as a take-in reads its footers. A throttled request no longer counts against a worker.
 The reply to a HEAD has no error code, so its 503 counts as throttling while the store answers other reads.
 
-A store that answers a worker nothing but errors still sets it aside, if another worker gets through. That is how a broken proxy on one machine looks.
+Other faults of a store count against a worker only if few workers have lately met any: one, or an eighth of them. That is how a broken proxy on one machine looks.
+
+**The next try did not end either.** Two verifications and the background check each compared the table with its source, at about 375 ns a row, on workers whose [heaps were full](spare-buffers-filled-the-workers-heaps.md).
+The background check now waits for a verification. A task sifts 8 files at once, and not 32, and probes its filter in batches: 90 ns a row on one machine, where it was not timed before.
+Both indexes then verified, in 321 and 289 s. The comparison's workers were mostly idle for 100 s of that, so its tasks are now half as large and its last ones are copied sooner. That has not been timed at full size.
 
 **Tests.** `GroupsTest`, `OddWorkerTest.aWorkerIsNotBlamedForAStoreThatAsksForFewerRequests` and `S3ThrottledReadsTest.aRefusedHeadCountsAsThrottlingWhileOthersGetThrough`.
