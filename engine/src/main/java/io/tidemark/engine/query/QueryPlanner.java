@@ -1,5 +1,7 @@
 package io.tidemark.engine.query;
 
+import java.nio.file.Path;
+
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.TidemarkException;
@@ -42,10 +44,10 @@ final class QueryPlanner {
     private static final int ROWS_SCANNED_FOR_A_FETCH = 256;
 
     /** A small run size in the settings gives small windows too, so that tests with few rows meet many. */
-    private static final int WINDOW_BYTES_PER_SMALL_RUN_ROW = 256;
+    private static final int WINDOW_BYTES_PER_SMALL_RUN_ROW = 1024;
 
     private static final int MOST_PASSES_OVER_WHOLE_ROWS = 4;
-    private static final int BYTES_BESIDE_A_VALUE = 48;
+    private static final int BYTES_BESIDE_A_VALUE = 32;
 
     /** Of a stored value, once it is decoded. */
     private static final int EXPANSION = 4;
@@ -313,7 +315,7 @@ final class QueryPlanner {
                 new SortKeys(groups.asOrder(), columns),
                 groups.rows(),
                 new SortKeys(query.orderBy(), columns),
-                inAnyOrder ? 0 : columns.size(),
+                inAnyOrder ? List.of() : columns,
                 ReadOptions.NO_LIMIT);
         Supplier<RowStream> first = () -> new SortedRows(matches::inAnyOrder, byGroup, null, room);
         return inAnyOrder ? first.get() : inOrder(first, columns, keptColumns, after);
@@ -324,7 +326,7 @@ final class QueryPlanner {
         return new SortedRows(
                 rows,
                 new SortedRows.Shape(
-                        new SortKeys(List.of(), columns), Long.MAX_VALUE, order, keptColumns, read.limit()),
+                        new SortKeys(List.of(), columns), Long.MAX_VALUE, order, columns.subList(0, keptColumns), read.limit()),
                 after,
                 room);
     }

@@ -1,5 +1,7 @@
 package io.tidemark.engine.query;
 
+import io.tidemark.format.schema.Column;
+
 import io.tidemark.engine.lookup.Row;
 import io.tidemark.engine.lookup.RowStream;
 import io.tidemark.format.schema.RowSize;
@@ -17,23 +19,24 @@ import org.jspecify.annotations.Nullable;
 final class SortedRows extends RowStream {
     private static final int BYTES_BESIDE_A_ROW = 64;
     private static final int LEAST_ROWS_BETWEEN_TRIMS = 1024;
-    private static final Object[] NO_VALUES = {};
+    
 
     /**
      * @param groups the rows of a group come together, and the groups in this order
-     * @param keptColumns how many of a row's first columns it gives
+     * @param kept the first columns of its source, which are all that it gives
      * @param likelyRows how many will be taken
      */
-    record Shape(SortKeys groups, long rowsOfAGroup, SortKeys order, int keptColumns, long likelyRows) {}
+    record Shape(SortKeys groups, long rowsOfAGroup, SortKeys order, List<Column> kept, long likelyRows) {}
 
     /** @param memory is told of the most that it has held, as that grows */
     record Room(long windowBytes, LongConsumer memory) {}
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Item(byte[] key, int groupEnd, long address, Object[] values) implements Comparable<Item> {
+    /** @param key is followed by the flat values */
+@SuppressWarnings("ArrayRecordComponent")
+    private record Item(byte[] key, int groupEnd, int keyEnd, long address, Object[] nested) implements Comparable<Item> {
         @Override
         public int compareTo(Item other) {
-            int byKey = Arrays.compareUnsigned(key, other.key);
+            int byKey = Arrays.compareUnsigned(key, 0, keyEnd, other.key, 0, other.keyEnd);
             return byKey != 0 ? byKey : Long.compare(address, other.address);
         }
 
@@ -42,13 +45,14 @@ final class SortedRows extends RowStream {
         }
 
         long weight() {
-            return BYTES_BESIDE_A_ROW + key.length + 2 * RowSize.of(values);
+            return BYTES_BESIDE_A_ROW + key.length + 2 * RowSize.of(nested);
         }
     }
 
     private final Supplier<RowStream> source;
     private final Shape shape;
     private final Room room;
+private final PackedValues values;
 
     private List<Item> window = new ArrayList<>();
     private long bytes;
@@ -68,6 +72,7 @@ final class SortedRows extends RowStream {
         this.source = source;
         this.shape = shape;
         this.room = room;
+this.values = new PackedValues(shape.kept());
         this.ceiling = after == null ? null : itemOf(after);
         this.mostRows = Math.min(shape.likelyRows(), Integer.MAX_VALUE) + 1;
     }
@@ -87,7 +92,7 @@ final class SortedRows extends RowStream {
             rowsOfLastGroup = item.isInGroupOf(last) ? rowsOfLastGroup + 1 : 1;
             last = item;
             if (rowsOfLastGroup <= shape.rowsOfAGroup()) {
-                return new Row(item.address(), item.values());
+                return new Row(item.address(), values.unpack(item.key(), item.keyEnd(), item.nested()));
             }
         }
     }
@@ -107,10 +112,11 @@ final class SortedRows extends RowStream {
         long trimAt = LEAST_ROWS_BETWEEN_TRIMS;
         try (RowStream rows = source.get()) {
             while (rows.hasNext()) {
-                Item item = itemOf(rows.next());
+                Row row = rows.next();
+Item item = itemOf(row);
                 if ((floor == null || item.compareTo(floor) > 0) && (ceiling == null || item.compareTo(ceiling) < 0)) {
-                    add(item);
-                    if (window.size() >= trimAt || bytes > room.windowBytes()) {
+                    add(new Item(values.flatAfter(item.key(), row.values()), item.groupEnd(), item.keyEnd(), row.address(), values.nested(row.values())));
+if (window.size() >= trimAt || bytes > room.windowBytes()) {
                         trim();
                         trimAt = 2L * window.size() + LEAST_ROWS_BETWEEN_TRIMS;
                     }
@@ -150,7 +156,8 @@ final class SortedRows extends RowStream {
         window.subList(kept, window.size()).clear();
     }
 
-    private Item itemOf(Row row) {
+    /** Only to be compared. */
+private Item itemOf(Row row) {
         byte[] order = shape.order().of(row);
         byte[] key = order;
         if (shape.rowsOfAGroup() < Long.MAX_VALUE) {
@@ -161,7 +168,6 @@ final class SortedRows extends RowStream {
         return new Item(
                 key,
                 key.length - order.length,
-                row.address(),
-                shape.keptColumns() == 0 ? NO_VALUES : Arrays.copyOf(row.values(), shape.keptColumns()));
+                key.length, row.address(), row.values());
     }
 }

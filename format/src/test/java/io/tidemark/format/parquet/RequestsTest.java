@@ -1,5 +1,9 @@
 package io.tidemark.format.parquet;
 
+import io.tidemark.core.ReadRoom;
+import io.tidemark.store.wrapper.RequestKind;
+import java.util.function.Supplier;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.ReadCache;
@@ -20,6 +24,29 @@ class RequestsTest {
     private final List<Column> columns =
             Fixture.schema("id long", "status string", "payload binary").columns();
     private final ParquetReader reader = open();
+
+    /** Hundreds of lookups can be waiting for a slow store. */
+    @Test
+    void thePagesOfOneRowCountWhileTheyAreOnTheirWay() {
+        Fixture big = new Fixture();
+        List<Column> columns = Fixture.schema("photo binary").columns();
+        byte[] photo = new byte[2 << 20];
+        new Random(1).nextBytes(photo);
+        ParquetSource source = big.write("photos.parquet", columns, List.<Object[]>of(new Object[] {photo}));
+        ReadRoom room = ReadRoom.uncounted();
+        List<Long> countedDuringReads = new ArrayList<>();
+        ObjectStore watched = new ForwardingStore(big.store) {
+            @Override
+            protected <T> T around(RequestKind kind, long bytes, Supplier<T> request) {
+                if (bytes > photo.length / 2) {
+                    countedDuringReads.add(room.bytesWithParts() - bytes);
+                }
+                return request.get();
+            }
+        };
+        new ParquetFiles(watched, Fixture.SCHEDULER, new ReadCache(Fixture.SCHEDULER, 0)).open(source).fetch(columns, new int[] {0}, room);
+        assertThat(countedDuringReads).isNotEmpty().allMatch(surplus -> surplus >= 0);
+    }
 
     @Test
     void aKeyScanReadsItsColumnOnceAndNothingElse() {
