@@ -37,7 +37,7 @@ Matches may all lie at the far end of an ordered index, which no estimate shows.
 
 `limit_by` is the same operator, keyed by group first, which drops a group's later rows as it trims. A second one restores the order. So any number of groups fits, where a hash table of counts would not. That table is used only behind an ordered index under a limit, and gives way when it is full.
 
-**A wrong guess:** that a sort should always hold keys alone, and fetch rows afterwards. In sorted order each batch decodes every page again. With no limit it now holds whole rows if they fill at most four windows.
+**A wrong guess:** that a sort should always hold keys alone, and fetch rows afterwards. In sorted order each batch decodes every page again. With no limit it now holds whole rows if they fill at most four windows, with their flat values packed as bytes.
 
 ## Scans
 

@@ -22,6 +22,9 @@ A million of them were also followed as an Iceberg table and as a Delta table. E
 | `contains` of four | 408 | | 134, 115 | 390 |
 | Count of a common `contains` | 75,019 | | 712, 605 | 409 |
 
+Holding whole rows did nothing for the largest sort, which then took four passes. With its values packed as bytes and a window of 128 MiB it takes two, and 2,564 to 3,240 ms. Those two changes were not timed apart.
+A sorted answer of 479,029 rows came whole and equal when its server was killed after two batches, for each of the two servers.
+
 Whole rows cost about 30 ms for each file that they touch, as in a lookup, since each of its columns' large pages is decoded.
 
 ## By interface, on 42dcaf82

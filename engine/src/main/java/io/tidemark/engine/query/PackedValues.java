@@ -18,7 +18,9 @@ final class PackedValues {
 
     PackedValues(List<Column> columns) {
         this.types = columns.stream().map(Column::type).toList();
-        this.nestedPlaces = IntStream.range(0, types.size()).filter(i -> types.get(i).nested()).toArray();
+        this.nestedPlaces = IntStream.range(0, types.size())
+                .filter(i -> types.get(i).nested())
+                .toArray();
     }
 
     /** The start, and then the flat values. */
@@ -35,7 +37,9 @@ final class PackedValues {
     }
 
     Object[] nested(Object[] row) {
-        return nestedPlaces.length == 0 ? NONE : Arrays.stream(nestedPlaces).mapToObj(i -> row[i]).toArray();
+        return nestedPlaces.length == 0
+                ? NONE
+                : Arrays.stream(nestedPlaces).mapToObj(i -> row[i]).toArray();
     }
 
     Object[] unpack(byte[] packed, int start, Object[] nested) {

@@ -1,7 +1,5 @@
 package io.tidemark.engine.query;
 
-import java.nio.file.Path;
-
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.TidemarkException;
@@ -326,7 +324,11 @@ final class QueryPlanner {
         return new SortedRows(
                 rows,
                 new SortedRows.Shape(
-                        new SortKeys(List.of(), columns), Long.MAX_VALUE, order, columns.subList(0, keptColumns), read.limit()),
+                        new SortKeys(List.of(), columns),
+                        Long.MAX_VALUE,
+                        order,
+                        columns.subList(0, keptColumns),
+                        read.limit()),
                 after,
                 room);
     }

@@ -1,9 +1,8 @@
 package io.tidemark.engine.query;
 
-import io.tidemark.format.schema.Column;
-
 import io.tidemark.engine.lookup.Row;
 import io.tidemark.engine.lookup.RowStream;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.RowSize;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class SortedRows extends RowStream {
     private static final int BYTES_BESIDE_A_ROW = 64;
     private static final int LEAST_ROWS_BETWEEN_TRIMS = 1024;
-    
 
     /**
      * @param groups the rows of a group come together, and the groups in this order
@@ -32,8 +30,9 @@ final class SortedRows extends RowStream {
     record Room(long windowBytes, LongConsumer memory) {}
 
     /** @param key is followed by the flat values */
-@SuppressWarnings("ArrayRecordComponent")
-    private record Item(byte[] key, int groupEnd, int keyEnd, long address, Object[] nested) implements Comparable<Item> {
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Item(byte[] key, int groupEnd, int keyEnd, long address, Object[] nested)
+            implements Comparable<Item> {
         @Override
         public int compareTo(Item other) {
             int byKey = Arrays.compareUnsigned(key, 0, keyEnd, other.key, 0, other.keyEnd);
@@ -52,7 +51,7 @@ final class SortedRows extends RowStream {
     private final Supplier<RowStream> source;
     private final Shape shape;
     private final Room room;
-private final PackedValues values;
+    private final PackedValues values;
 
     private List<Item> window = new ArrayList<>();
     private long bytes;
@@ -72,7 +71,7 @@ private final PackedValues values;
         this.source = source;
         this.shape = shape;
         this.room = room;
-this.values = new PackedValues(shape.kept());
+        this.values = new PackedValues(shape.kept());
         this.ceiling = after == null ? null : itemOf(after);
         this.mostRows = Math.min(shape.likelyRows(), Integer.MAX_VALUE) + 1;
     }
@@ -113,10 +112,15 @@ this.values = new PackedValues(shape.kept());
         try (RowStream rows = source.get()) {
             while (rows.hasNext()) {
                 Row row = rows.next();
-Item item = itemOf(row);
+                Item item = itemOf(row);
                 if ((floor == null || item.compareTo(floor) > 0) && (ceiling == null || item.compareTo(ceiling) < 0)) {
-                    add(new Item(values.flatAfter(item.key(), row.values()), item.groupEnd(), item.keyEnd(), row.address(), values.nested(row.values())));
-if (window.size() >= trimAt || bytes > room.windowBytes()) {
+                    add(new Item(
+                            values.flatAfter(item.key(), row.values()),
+                            item.groupEnd(),
+                            item.keyEnd(),
+                            row.address(),
+                            values.nested(row.values())));
+                    if (window.size() >= trimAt || bytes > room.windowBytes()) {
                         trim();
                         trimAt = 2L * window.size() + LEAST_ROWS_BETWEEN_TRIMS;
                     }
@@ -157,7 +161,7 @@ if (window.size() >= trimAt || bytes > room.windowBytes()) {
     }
 
     /** Only to be compared. */
-private Item itemOf(Row row) {
+    private Item itemOf(Row row) {
         byte[] order = shape.order().of(row);
         byte[] key = order;
         if (shape.rowsOfAGroup() < Long.MAX_VALUE) {
@@ -165,9 +169,6 @@ private Item itemOf(Row row) {
             key = Arrays.copyOf(group, group.length + order.length);
             System.arraycopy(order, 0, key, group.length, order.length);
         }
-        return new Item(
-                key,
-                key.length - order.length,
-                key.length, row.address(), row.values());
+        return new Item(key, key.length - order.length, key.length, row.address(), row.values());
     }
 }

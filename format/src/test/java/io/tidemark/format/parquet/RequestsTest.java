@@ -1,20 +1,19 @@
 package io.tidemark.format.parquet;
 
-import io.tidemark.core.ReadRoom;
-import io.tidemark.store.wrapper.RequestKind;
-import java.util.function.Supplier;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.ReadCache;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.format.schema.Column;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.RequestKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** On object storage, requests and bytes are the cost. */
@@ -44,7 +43,9 @@ class RequestsTest {
                 return request.get();
             }
         };
-        new ParquetFiles(watched, Fixture.SCHEDULER, new ReadCache(Fixture.SCHEDULER, 0)).open(source).fetch(columns, new int[] {0}, room);
+        new ParquetFiles(watched, Fixture.SCHEDULER, new ReadCache(Fixture.SCHEDULER, 0))
+                .open(source)
+                .fetch(columns, new int[] {0}, room);
         assertThat(countedDuringReads).isNotEmpty().allMatch(surplus -> surplus >= 0);
     }
 

@@ -108,7 +108,8 @@ public final class RowFetch {
 
         RangeReads pageReads = new RangeReads(file);
         columns.forEach(column -> column.requestPages(wanted.rows(), pageReads));
-        // A column counts only the stored page that it has opened, which is all that one row has. Until then a slow store may hold many reads up.
+        // A column counts only the stored page that it has opened, which is all that one row has. Until then a slow
+        // store may hold many reads up.
         try (ReadRoom untilOpened = pages.part()) {
             (wanted.rows().length > 1 ? pages : untilOpened).take(pageReads.bytesToRead());
             pageReads.readAsExcerpt();
