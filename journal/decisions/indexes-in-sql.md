@@ -34,6 +34,13 @@ It holds only for a whole table: Spark drops a filter on partitions from its pla
 
 **One letter differs.** Over all code points, an index's `lower` joins whatever Trino's does, but for `İ`. Trino makes it `i`, and we keep the dot. So each `i` of a value is sought both ways. After six of them, the rest is left to a prefix.
 
+## Times
+
+A throw-away test timed them on 24 million rows, five turns each on five shared cores. [The manual](../../docs/performance/engines.md) has the medians. Nothing was timed on 300 million.
+
+A count of 80,000 rows from the index took 302 ms in Spark against a scan's 476, but **754 ms in Trino against 502**. We had let a covered row count a sixteenth of a fetch, as plans through `/iceberg` do. That is its cost to us, but the engine pays more to take it, and a scan of one column is quick.
+It now counts a half, beyond the first 4,096 rows. By that rule this count scans in both engines. We did not time it again.
+
 ## Found on the way
 
 A condition that spelled its column in another case, as in `WHERE code = 'a'` for `Code`, used no index in Spark. On Iceberg it logged a `NullPointerException` and scanned. The required index showed that in its first test.

@@ -24,6 +24,8 @@ record QueriedRows(TableReader reader, long at, Filter filter, long fetches, lon
         implements PlanReply.Rows {
     private static final int ENTRIES_PER_FETCH = 256;
 
+    private static final int ROWS_SENT_AT_ONCE = 4096;
+
     /** An estimate takes two conditions for independent, and they may not be. */
     private static final int ERROR_OF_ESTIMATES = 2;
 
@@ -48,11 +50,13 @@ record QueriedRows(TableReader reader, long at, Filter filter, long fetches, lon
         }
     }
 
+    /** An engine scans a few columns quickly, and takes microseconds for each row that it is sent. */
+    private long coveredRows() {
+        return Math.min(RowFiles.COVERED_ROWS_PER_FETCH * fetches, ROWS_SENT_AT_ONCE + 2 * fetches);
+    }
+
     private long mostRows(Query.Cost cost) {
-        long affordable = Math.clamp(
-                cost.covered() ? RowFiles.COVERED_ROWS_PER_FETCH * fetches : fetches,
-                Selection.FEW_ROWS,
-                RowFiles.MOST_ROWS);
+        long affordable = Math.clamp(cost.covered() ? coveredRows() : fetches, Selection.FEW_ROWS, RowFiles.MOST_ROWS);
         if (cost.rows() > affordable
                 || cost.entries() > ENTRIES_PER_FETCH * Math.max(fetches, Selection.FEW_ROWS)
                 || (!cost.covered() && ERROR_OF_ESTIMATES * cost.rows() > planned)) {
