@@ -204,3 +204,22 @@ The source's writers fell behind their schedule, by up to 18 s during the job. S
 ### The same lease's further questions
 
 **How long does the imported way take with 96 folders, and what do its commits wait?** And **what does it add when half of the workers fall silent?** Both depend on pieces that outgrow the workers' memory, and on 50 real links. The stores hold the table already.
+
+### Run 5, imported: 402 s
+
+This is main at 636071b1. The writers begin when the import returns, and a fifth of them use the library. They stopped after 330 s, just before the end, to spare the driver's disk.
+
+| Phase | Seconds | Workers: computing, network, stolen, idle | What it waited for |
+| --- | --- | --- | --- |
+| Listing 96 folders | 0 to 12 | Idle | The server |
+| Footers | 12 to 37 | 17%, 5%, 8%, 70% | |
+| Binding the files, and making the table | 37 to 70 | Idle | One thread of the server, with 15 s of CPU in `FolderSource.bind` |
+| Sorting to 90% | 70 to 175 | 46%, 22%, 12%, 20% | The cores, and the prefixes: 336,000 reads got 503 in all |
+| Its last tenth | 175 to 291 | 6%, 5%, 6%, 82% | A few stores, each at the limit of one folder |
+| Merging | 291 to 400 | 35%, 18%, 18%, 29% in the first 40 s | Keepers that did not answer, so that 269 GB came from the stores |
+
+**The long tail is mostly the rig's.** Imported files are in the order of their names, which here is store by store, and a store's folder for a day takes only 57 reads a second. The busiest store sent 39 MB/s during the tail, which is that limit.
+On S3 the table has six prefixes of 5,500 each. A followed table's files are in the source's order, which here mixes the stores. **The import's 70 s are the product's,** where following takes 21 s.
+
+All 2,201 commits passed. During the job they took 394 ms at the median, **1,435 ms at the p99** and 2,980 ms at most, from when the write was due. No idle window was measured beside that.
+The locked steps took 291, 119 and 154 ms, and the 2.88 million requests cost $1.79. All 4,332 answers were right, and the indexes were not verified. With no writers left, a whole row took 0.40 s at the median, and a page of a postcode 0.81 s.
