@@ -153,6 +153,30 @@ final class StoredClusterMaker {
         cluster.killNode();
     }
 
+    /** The table's state has a sifted run and each kind of term. Its log ends with a change of retention, and the lake has a backup. */
+    void makeTermsAndABackup() throws IOException {
+        start("--set upkeep_millis=3600000 --set task_rows=8 --set file_rows=16 --set small_run_rows=8");
+        shell.ok("table create notes id:long text:string attrs:map<string,string> --key id --retain 36000d");
+        for (int file = 0; file < 8; file++) {
+            shell.ok(
+                    "write notes - --format jsonl",
+                    IntStream.range(16 * file, 16 * file + 16)
+                            .mapToObj(
+                                    id -> "{\"id\": %1$d, \"text\": \"Note w%1$d\", \"attrs\": {\"ref\": \"r%1$d\"}}\n"
+                                            .formatted(id))
+                            .collect(Collectors.joining()));
+        }
+        shell.ok("index create notes attrs['ref'] --name ref");
+        shell.ok("index create notes words(text) --name words");
+        shell.ok("index create notes trigrams(lower(text)) --name trigrams");
+        shell.ok("delete notes --key 5");
+        shell.ok("compact notes --purge");
+        shell.ok("clean notes --purge --retain 0s");
+        shell.ok("backup s3://lake/backup");
+        shell.ok("table alter notes --retain 36500d");
+        cluster.killNode();
+    }
+
     /** So few keys wait for the table's upkeep, which does not come. */
     private void followWithATail() throws IOException {
         try (InMemoryCatalog catalog = sourceCatalog()) {
