@@ -8,7 +8,7 @@
 | --- | --- | --- | --- |
 | Write the part again without its late rows | A read and a put of the part, again whenever a rival comes first | Nothing | Modelled only. It breaks the budget of turns, and an imported file is not ours to rewrite. |
 | Commit blind, then commit the displaced rows again | A second commit | Nothing | Modelled only. A late row is live for an instant, and on a hot key the repair never catches up. |
-| Commit blind, and decide in settling | Nothing | For each unsettled row that they meet, a lookup of its key in the settled table, and a read of that row's value | Its reads were built and timed: commit PROTO on the branch `latest-by-in-settling`. |
+| Commit blind, and decide in settling | Nothing | For each unsettled row that they meet, a lookup of its key in the settled table, and a read of that row's value | Its reads were built and timed: commit 87ef29d7 on the branch `latest-by-in-settling`. |
 | Decide before the lock, and record which rows are ignored | A digest and a probe for each key. Only an event older than the window needs a lookup. | Nothing | Kept. |
 
 Deciding in settling has the cheapest commit. It lost because the tail's rule, that a later write of a key supersedes an earlier one, is what lets a lookup stop at the newest part, and a covering index answer with no data file. Each reader would have needed the ranks. It also gives updates nothing, since they must read the row anyway. The prototype makes the extra reads but still answers by the last write, and it prunes none by a part's range of ranks, so its figures overstate what a finished one would cost readers. [The runs](../runs/what-latest-by-costs.md) have both.
