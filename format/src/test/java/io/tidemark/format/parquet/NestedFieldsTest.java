@@ -82,6 +82,19 @@ class NestedFieldsTest {
     }
 
     @Test
+    void theKeysOfAMapAreStoredAsRequiredThoughItsTypeDoesNotSaySo() {
+        Type text = Type.Primitive.STRING;
+        Type map = new Type.MapOf(new Column(2, "key", text, false), new Column(3, "value", text, false));
+        ParquetSource file = fixture.write(
+                "map", List.of(new Column(1, "attrs", map, false)), List.<Object[]>of(new Object[] {Map.of("k", "v")}));
+
+        Schema stored = fixture.schemaOf("map");
+        assertThat(((Type.MapOf) stored.columns().get(0).type()).key().required())
+                .isTrue();
+        assertThat(fixture.files.open(file).rows(stored.columns()).next()).containsExactly(Map.of("k", "v"));
+    }
+
+    @Test
     void aFieldThatTheFileLacksHasAValueForEachElement() {
         Schema written = Fixture.schema("legs list<struct<stops:list<int>>>", "home struct<tags:list<int>>");
         Map<String, List<Integer>> leg = Map.of("stops", List.of(1, 2, 3));

@@ -43,7 +43,7 @@ final class FieldWriter {
 
     void write(@Nullable Object value, int repetition) {
         if (value == null) {
-            if (column.required()) {
+            if (field.required()) {
                 throw invalid("it is required, so it cannot be null");
             }
             writeAbsent(repetition, field.definition() - 1);

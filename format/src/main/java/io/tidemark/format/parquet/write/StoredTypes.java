@@ -64,7 +64,10 @@ public final class StoredTypes {
                     .setConverted_type(ConvertedType.MAP)
                     .setLogicalType(LogicalType.MAP(new MapType()));
             elements.add(repeated("key_value", 2));
+            // The format requires it, whatever a followed table's schema says.
+            int key = elements.size();
             add(map.key(), "key", elements);
+            elements.get(key).setRepetition_type(FieldRepetitionType.REQUIRED);
             add(map.value(), "value", elements);
         } else {
             Physical physical = type instanceof Type.Decimal decimal
