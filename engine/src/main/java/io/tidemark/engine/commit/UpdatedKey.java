@@ -6,10 +6,12 @@ import io.tidemark.engine.merge.MergeRule;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Rank;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Values;
 import io.tidemark.format.text.InputRules;
 import io.tidemark.timeline.state.TableHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -49,10 +51,31 @@ final class UpdatedKey {
 
     /**
      * The row that the key ends with, if an update has made it. Otherwise the commit's other parts do the same without the updates.
+     * Several, if that depends on which of the stored rows is taken.
      *
-     * @param stored the live row before the commit, and {@code marker} the rank of the key's greatest marker
+     * @param stored the live rows before the commit, and {@code marker} the rank of the key's greatest marker
      */
-    Optional<Object[]> merge(TableHeader table, Object @Nullable [] stored, long marker) {
+    List<Object[]> merge(TableHeader table, List<Object[]> stored, long marker) {
+        if (stored.size() < 2) {
+            return mergeInto(table, stored.isEmpty() ? null : stored.getFirst(), marker).stream()
+                    .toList();
+        }
+        Set<@Nullable Object> seen = new HashSet<>();
+        return stored.stream()
+                .flatMap(one -> mergeInto(table, one, marker).stream())
+                .filter(row -> seen.add(Values.comparable(Arrays.asList(row))))
+                .toList();
+    }
+
+    static TidemarkException refuseToChoose(TableHeader table, Object[] row) {
+        return refuse(
+                table,
+                row,
+                "the table has several rows of that key, which differ in columns that the update does not set."
+                        + " Write the whole row instead");
+    }
+
+    private Optional<Object[]> mergeInto(TableHeader table, Object @Nullable [] stored, long marker) {
         Schema schema = table.schema();
         MergeRule rule = new MergeRule(stored == null ? Rank.LEAST : rankOf(schema, stored), marker);
         Object[] row = stored;

@@ -57,6 +57,9 @@ final class UpdatedKeys {
     private final Map<KeyDigest, UpdatedKey> keys = new LinkedHashMap<>();
     private final Map<Long, List<KeyDigest>> byHash = new HashMap<>();
 
+    /** One of the rows that each such key might end with. */
+    private final Map<KeyDigest, Object[]> ambiguous = new LinkedHashMap<>();
+
     /** @param schema the columns that the parts' omissions were worked out from */
     UpdatedKeys(Leadership leader, List<OfferedPart> parts, Schema schema) {
         this.leader = leader;
@@ -124,19 +127,39 @@ final class UpdatedKeys {
         return PartSeries.split(List.of(tokens)).stream().map(PartToken::parse).toList();
     }
 
+    /** Ask only when no key is contested, since one that was written during a merge may have been read before and after. */
+    void refuseIfAmbiguous(TableHeader table) {
+        if (!ambiguous.isEmpty()) {
+            throw UpdatedKey.refuseToChoose(table, ambiguous.values().iterator().next());
+        }
+    }
+
     private List<Object[]> mergeBatch(TableHeader table, List<KeyDigest> batch) {
         node.scheduler().betweenSteps();
-        Map<KeyDigest, Object[]> stored = new HashMap<>();
+        Map<KeyDigest, List<Object[]>> stored = new HashMap<>();
         new LiveRows(leader, () -> {})
                 .find(
                         batch.size(),
                         encoded -> batch.forEach(key -> encoded.accept(get(key).encoded)),
                         table.schema().columns(),
-                        stored::put);
+                        (key, row) -> {
+                            List<Object[]> rows = stored.computeIfAbsent(key, _ -> new ArrayList<>(1));
+                            memory.take(rows.isEmpty() ? 0 : RowSize.of(row));
+                            rows.add(row);
+                        });
         Map<KeyDigest, Long> markers = table.schema().ranked() ? markersOf(batch) : Map.of();
-        return batch.stream()
-                .flatMap(key -> get(key).merge(table, stored.get(key), markers.getOrDefault(key, Rank.LEAST)).stream())
-                .toList();
+        List<Object[]> merged = new ArrayList<>();
+        for (KeyDigest key : batch) {
+            List<Object[]> rows =
+                    get(key).merge(table, stored.getOrDefault(key, List.of()), markers.getOrDefault(key, Rank.LEAST));
+            if (rows.size() > 1) {
+                ambiguous.put(key, rows.getFirst());
+            } else {
+                ambiguous.remove(key);
+                merged.addAll(rows);
+            }
+        }
+        return merged;
     }
 
     private Map<KeyDigest, Long> markersOf(List<KeyDigest> batch) {

@@ -62,7 +62,10 @@ public final class UpdatingCommit {
     UpdatingCommit(Leadership leader, List<OfferedPart> offered, Schema schema) {
         this.leader = leader;
         this.term = leader.term();
-        requireLevel(term.state());
+        if (term.state().header().level() < FEATURE_LEVEL) {
+            // Readers of the log may have seen a rise that this term has yet to confirm.
+            requireLevel(term.confirmedState());
+        }
         this.keys = new UpdatedKeys(leader, offered, schema);
         this.parts =
                 new ArrayList<>(offered.stream().filter(part -> !part.updates()).toList());
@@ -90,6 +93,7 @@ public final class UpdatingCommit {
                     stale.addAll(keys.all());
                 }
                 if (stale.isEmpty()) {
+                    keys.refuseIfAmbiguous(seen.header());
                     try {
                         List<Part> whole = parts.stream().map(OfferedPart::part).toList();
                         return next.record(

@@ -271,6 +271,12 @@ public final class Oracle implements StoreWatcher {
                 world.reach(committed ? RarePath.COMMITTED_REQUEST_EXPIRED : RarePath.COMMIT_EXPIRED);
             }
             case INVALID -> {
+                if (refusesToChoose(error)) {
+                    Violation.unless(
+                            model.mayHaveToChoose(write),
+                            () -> "Request " + write.requestId() + " had no choice to make: " + error.getMessage());
+                    return;
+                }
                 if (!refusesToWipe(error)) {
                     throw error;
                 }
@@ -293,6 +299,10 @@ public final class Oracle implements StoreWatcher {
             }
             default -> throw error;
         }
+    }
+
+    public static boolean refusesToChoose(TidemarkException error) {
+        return error.code() == ErrorCode.INVALID && error.getMessage().contains("several rows of that key");
     }
 
     public static boolean refusesToWipe(TidemarkException error) {

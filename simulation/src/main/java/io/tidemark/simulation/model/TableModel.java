@@ -87,7 +87,27 @@ public final class TableModel {
         Violation.unless(
                 !wipes(new Write(write.requestId(), effective, write.upsert()), rowsAt(instant - 1)),
                 () -> "Request " + write.requestId() + " wiped a value in a column that it lacks, at " + instant);
+        Violation.unless(
+                updatedKeys(write).allMatch(key -> rowsOf(rows, key).count() < 2),
+                () -> "Request " + write.requestId() + " chose among the rows of a key, at " + instant);
         rowsByInstant.put(instant, rows);
+    }
+
+    /** Whether the write updates a key that has had rows which differ in a column that the update leaves alone. */
+    public boolean mayHaveToChoose(Write write) {
+        return write.cargo().stream()
+                .filter(cargo -> cargo.kind() == Cargo.Kind.UPDATES)
+                .anyMatch(cargo -> cargo.rows().stream()
+                        .anyMatch(given -> rowsByInstant.values().stream()
+                                .anyMatch(rows ->
+                                        updated(rows, given, cargo.named()).size() > 1)));
+    }
+
+    private Stream<List<@Nullable Object>> updatedKeys(Write write) {
+        return write.cargo().stream()
+                .filter(cargo -> cargo.kind() == Cargo.Kind.UPDATES)
+                .flatMap(cargo -> cargo.rows().stream())
+                .map(row -> Cells.pick(row, keyPositions));
     }
 
     /** Returns whether it took effect. */
@@ -123,20 +143,28 @@ public final class TableModel {
                 return false;
             }
         }
-        List<@Nullable Object> row =
-                cargo.kind() == Cargo.Kind.UPDATES ? updated(rowsOf(rows, key).toList(), given, cargo.named()) : given;
+        List<List<@Nullable Object>> made =
+                cargo.kind() == Cargo.Kind.UPDATES ? updated(rows, given, cargo.named()) : List.of(given);
         if (!keyPositions.isEmpty() && !firstImport) {
             remove(rows, key);
         }
-        rows.add(row);
-        everWritten.add(row);
+        rows.addAll(made);
+        everWritten.addAll(made);
         return true;
     }
 
-    /** Of the duplicates of a first import, it keeps the values of the last. */
-    private static List<@Nullable Object> updated(
-            List<List<@Nullable Object>> stored, List<@Nullable Object> given, List<Integer> named) {
-        List<@Nullable Object> old = stored.isEmpty() ? List.of() : stored.getLast();
+    /** What the update makes of each row of its key, of which a first import may have left several. */
+    private List<List<@Nullable Object>> updated(
+            List<List<@Nullable Object>> rows, List<@Nullable Object> given, List<Integer> named) {
+        List<List<@Nullable Object>> made = rowsOf(rows, Cells.pick(given, keyPositions))
+                .map(old -> overlay(old, given, named))
+                .distinct()
+                .toList();
+        return made.isEmpty() ? List.of(overlay(List.of(), given, named)) : made;
+    }
+
+    private static List<@Nullable Object> overlay(
+            List<@Nullable Object> old, List<@Nullable Object> given, List<Integer> named) {
         @Nullable Object[] values = Arrays.copyOf(old.toArray(), Math.max(old.size(), Collections.max(named) + 1));
         named.forEach(position -> values[position] = position < given.size() ? given.get(position) : null);
         return Cells.row(values);

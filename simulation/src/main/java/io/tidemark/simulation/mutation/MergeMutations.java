@@ -104,6 +104,12 @@ final class MergeMutations {
                             new Edit("UpdatingCommit", "throw new Contested();", ""))
                     .shownBy("MergedWritesTest#anUpdateBehind*"),
             new Mutation(
+                            "update-choice",
+                            "An update does not choose among the rows of a key",
+                            "Take one of them",
+                            new Edit("UpdatedKey", "stored.size() < 2", "true"))
+                    .shownBy("MergedWritesTest#anUpdateDoesNotChoose*"),
+            new Mutation(
                             "update-removal",
                             "An update is merged again after a deletion by condition",
                             "Keep the deleted values",

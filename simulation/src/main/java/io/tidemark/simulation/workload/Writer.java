@@ -135,7 +135,10 @@ final class Writer {
                 client.process().sleep(RETRY_PAUSE);
             }
         } catch (TidemarkException e) {
-            if (e.code() != ErrorCode.REFUSED && e.code() != ErrorCode.EXPIRED && !Oracle.refusesToWipe(e)) {
+            if (e.code() != ErrorCode.REFUSED
+                    && e.code() != ErrorCode.EXPIRED
+                    && !Oracle.refusesToWipe(e)
+                    && !Oracle.refusesToChoose(e)) {
                 throw e;
             }
         }

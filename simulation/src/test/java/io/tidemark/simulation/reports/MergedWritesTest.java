@@ -160,6 +160,27 @@ class MergedWritesTest {
         updateBesideADeletion(false);
     }
 
+    @Test
+    void anUpdateDoesNotChooseAmongTheRowsOfAKey() {
+        Story.tell(PLAIN, story -> {
+            Cargo file = story.client.writeFile(
+                    PLAIN,
+                    List.of(
+                            row(1, 1L, "new", "LHR"),
+                            row(1, 1L, "new", "EDI"),
+                            row(2, 1L, "new", "LHR"),
+                            row(2, 1L, "sorted", "LHR")));
+            story.client.commit(story.client.newRequest(List.of(file), false));
+
+            assertThatThrownBy(() -> story.commit(setStatus(story, 1, "out")))
+                    .hasMessageContaining("several rows of that key");
+            story.commit(setStatus(story, 2, "out"));
+            assertThat(rows(story))
+                    .containsExactlyInAnyOrder(
+                            List.of(1, 1L, "new", "LHR"), List.of(1, 1L, "new", "EDI"), List.of(2, 1L, "out", "LHR"));
+        });
+    }
+
     private static void updateBesideADeletion(boolean holdsItsRecord) {
         Story.tell(PLAIN, story -> {
             story.write(row(1, 1L, "new", "LHR"));
