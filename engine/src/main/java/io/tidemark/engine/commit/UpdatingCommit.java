@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * A key that another commit writes meanwhile is merged again, into a further part, until the lock finds that none was.
  */
 public final class UpdatingCommit {
-    private static final int FEATURE_LEVEL = 6;
+    public static final int FEATURE_LEVEL = 6;
 
     private static final int MERGES_BEFORE_RESERVING = 2;
     private static final int PARALLEL_READS = 16;

@@ -224,12 +224,12 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
         }
     }
 
-    private static PartKind kind(String name, TableState table) {
+    private PartKind kind(String name, TableState table) {
         return switch (name) {
             case "rows" -> PartKind.ROWS;
             case "deletes" -> PartKind.deletesOf(table.schema());
             case "updates" -> {
-                UpdatingCommit.requireLevel(table);
+                UpdatingCommit.requireLevel(server.atLevel(UpdatingCommit.FEATURE_LEVEL, table));
                 yield PartKind.UPDATES;
             }
             default -> throw ErrorCode.INVALID.error("Invalid kind '" + name + "': use rows, updates or deletes");

@@ -2,6 +2,7 @@ package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
@@ -239,6 +240,10 @@ final class HostedTable implements TableSource {
         return gate.pass(end.latest().state());
     }
 
+    TableState atLevel(int level, TableState seen) {
+        return gate.passAt(() -> level, seen);
+    }
+
     private TableState served(TableState seen) {
         TableState state = gate.pass(seen);
         if (state.header().dropped()) {
@@ -329,7 +334,8 @@ final class HostedTable implements TableSource {
             return tables.hosted(id).execute(command, atArrival, caller);
         }
         try {
-            timeline.log().checkWritable(gate.pass(known()), command);
+            timeline.log()
+                    .checkWritable(gate.passAt(() -> FeatureLevel.neededBy(command), gate.pass(known())), command);
             R reply = repeat(command, atArrival, caller);
             if ((command instanceof Guarded guarded ? guarded.alteration() : command) instanceof DropTable) {
                 unlist();

@@ -7,10 +7,12 @@ import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.function.IntSupplier;
 
 /** Keeps requests from a table until a sequencer has migrated it, and sees to one. A table that is current costs no request. */
 record MigrationGate(Host host, HostedTable table) {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Duration PATIENCE_FOR_A_RISE = Duration.ofSeconds(5);
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
 
     /** For a sequencer to migrate the table. It doubles with each new one, or servers would depose each other on a slow store. */
@@ -26,6 +28,44 @@ record MigrationGate(Host host, HostedTable table) {
     /** Returns this state, or else a later one that is migrated. */
     TableState pass(TableState seen) {
         return admits(host, seen) ? seen : host.node().scheduler().idle(this::awaitMigration);
+    }
+
+    /**
+     * A table that rests has no sequencer to raise its level. If the nodes agree on one that the request needs, this wakes the table
+     * and waits for the rise. Otherwise it returns the state as it is.
+     */
+    TableState passAt(IntSupplier needed, TableState seen) {
+        int agreed = host.placement().membership().agreedLevel();
+        int level = seen.header().level() < agreed ? needed.getAsInt() : FeatureLevel.FIRST;
+        return level <= seen.header().level() || level > agreed
+                ? seen
+                : host.node().scheduler().idle(() -> awaitLevel(level));
+    }
+
+    private TableState awaitLevel(int level) {
+        Scheduler scheduler = host.node().scheduler();
+        long startNanos = scheduler.nanoTime();
+        while (true) {
+            TableState state = table.timeline().fresh().state();
+            if (state.header().level() >= level || state.header().dropped()) {
+                return state;
+            }
+            if (scheduler.since(startNanos).compareTo(PATIENCE_FOR_A_RISE) >= 0
+                    || !host.lifetime().alive()) {
+                throw ErrorCode.UNAVAILABLE.error("Table '" + state.name() + "' is still on its way to feature level "
+                        + level + ". Repeat the request. If this lasts, see the servers' logs.");
+            }
+            if (state.leader().asleep()) {
+                table.wakeRequest().callHome();
+            }
+            table.followSoon();
+            table.timeline()
+                    .advances()
+                    .await(
+                            scheduler,
+                            BETWEEN_LOOKS,
+                            () -> table.known().header().level() >= level);
+        }
     }
 
     private TableState awaitMigration() {

@@ -460,6 +460,11 @@ public final class Server implements AutoCloseable {
         return host.candidacy().unfitness();
     }
 
+    /** The table once it has risen to the level, or as it is if the nodes do not agree on that yet. */
+    public TableState atLevel(int level, TableState table) {
+        return tables.hosted(table.id()).atLevel(level, table);
+    }
+
     /** The feature level that a table would get now. */
     public int levelOfNewTables() {
         return host.placement().membership().agreedLevel();
