@@ -47,6 +47,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Verifying in one pass](decisions/verifying-in-one-pass.md)
 - [What entries cost a write](decisions/what-entries-cost-a-write.md)
 - [What slow commits wait for](decisions/what-slow-commits-wait-for.md)
+- [Words, trigrams, maps and variants as terms](decisions/words-trigrams-maps-and-variants.md)
 - [How background work yields to ingest](decisions/yielding-to-ingest.md)
 
 **Bugs**
@@ -72,6 +73,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The workers' limit collapsed when a store slowed by itself](bugs/the-limit-collapsed-on-a-stale-measure.md)
 - [`verify` called a sound index wrong after a large delete](bugs/verify-called-a-sound-index-wrong.md)
 - [`verify` of a large table missed duplicates among upserted rows](bugs/verify-missed-duplicates-among-upserts.md)
+- [`verify` read one prefix at a time, and the store's 503 set workers aside](bugs/verify-read-one-prefix-at-a-time.md)
 - [`verify` called an index exact from its cache](bugs/verify-trusted-its-cache.md)
 
 ## Commits and the log
@@ -128,6 +130,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A repeat got 400, and a forwarded copy then committed](bugs/a-refused-repeat-and-a-forwarded-copy.md)
 - [A reload was taken for a late copy](bugs/a-reload-was-taken-for-a-late-copy.md)
 - [A repeat was refused by its own server](bugs/a-repeat-was-refused-by-its-own-server.md)
+- [A repeated commit reached the next table too](bugs/a-repeated-commit-reached-the-next-table.md)
 - [A repeated drop took a newer index](bugs/a-repeated-drop-took-a-newer-index.md)
 - [A retry was refused as a late copy while its first copy could still commit](bugs/a-retry-was-called-a-late-copy.md)
 - [A silent catalog took threads for each fresh read](bugs/a-silent-catalog-took-a-thread-for-each-read.md)
@@ -150,10 +153,12 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 **Decisions**
 
+- [An update becomes whole rows at its commit](decisions/an-update-becomes-whole-rows.md)
 - [Copies of the key index that outlive a restart](decisions/copies-that-outlive-a-restart.md)
 - [Counting beside the tail](decisions/counting-beside-the-tail.md)
 - [Deleting by condition](decisions/deleting-by-condition.md)
 - [Duplicate keys of a first import](decisions/duplicate-keys-of-a-first-import.md)
+- [Late rows are ignored at their commit](decisions/late-rows-are-ignored-at-their-commit.md)
 - [Reporting the duplicate keys of a first import](decisions/reporting-duplicate-keys.md)
 - [Settling by key](decisions/settling-by-key.md)
 - [Settling: read every key, or ask the index](decisions/settling.md)
@@ -169,8 +174,10 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [An incremental scan of exactly one upsert was empty](bugs/a-scan-of-one-upsert-was-empty.md)
 - [A table of many files was never settled](bugs/a-table-of-many-files-was-never-settled.md)
 - [A waiting read did not hurry a backlog](bugs/a-waiting-read-did-not-hurry-a-backlog.md)
+- [An update chose among the rows of a key](bugs/an-update-chose-among-duplicates.md)
 - [Compaction could add debt](bugs/compaction-added-debt.md)
 - [Duplicate keys were counted before earlier writes were settled](bugs/duplicates-were-counted-before-settling.md)
+- [The Java client dropped a table's `latest_by`](bugs/the-java-client-dropped-latest-by.md)
 
 ## Lookups
 
@@ -184,6 +191,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Lookups under ingest](decisions/lookups-under-ingest.md)
 - [Stored maps of other writers' pages](decisions/maps-of-pages.md)
 - [Getting to 5,000 lookups a second](decisions/point-lookups.md)
+- [Queries](decisions/queries.md)
 - [Why Spark scans a range of days more slowly on our own tables](decisions/scans-of-days.md)
 - [Slow spots of everyday operations](decisions/slow-spots-of-everyday-operations.md)
 
@@ -222,6 +230,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Scans of debt claimed no memory, and kept their turn](bugs/scans-of-debt-claimed-nothing-and-kept-their-turn.md)
 - [Shared work ended with one request](bugs/shared-work-ended-with-one-request.md)
 - [Repeated takeovers had reads refused](bugs/takeovers-had-reads-refused.md)
+- [Two first queries could hang a server](bugs/two-first-queries-could-hang-a-server.md)
 - [Reads that waited for settling took every place of a server](bugs/waiting-reads-took-every-place.md)
 
 ## Following Iceberg and Delta tables
@@ -237,6 +246,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Reads ahead of the follower](decisions/reads-ahead-of-the-follower.md)
 - [Ordinary tables and catalogs could not be followed](decisions/real-catalogs-and-real-tables.md)
 - [The backlog of a followed build](decisions/the-backlog-of-a-followed-build.md)
+- [The slowest fresh lookups](decisions/the-slowest-fresh-lookups.md)
 - [What we assume of S3, Glue, Iceberg and Delta](decisions/what-we-assume-of-s3-and-the-lakes.md)
 
 **Bugs**
@@ -248,6 +258,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [An equality delete of one zero took the rows of the other](bugs/a-delete-of-one-zero-took-the-other.md)
 - [A Delta partition's time was taken for UTC](bugs/a-delta-partitions-time-was-taken-for-utc.md)
 - [A dropped partition column was null](bugs/a-dropped-partition-column-was-null.md)
+- [A dropped table forgot that it was followed](bugs/a-dropped-table-forgot-that-it-was-followed.md)
 - [A followed column was null, or had another value than in Spark](bugs/a-followed-column-was-null-or-stale.md)
 - [A followed table believed its writers](bugs/a-followed-table-believed-its-writers.md)
 - [A followed table differed from its source](bugs/a-followed-table-differed-from-its-source.md)
@@ -294,6 +305,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A repair missed the files that the source had cleaned up](bugs/repair-missed-files-that-the-source-had-cleaned.md)
 - [Sound snapshots expired with a faulty one](bugs/sound-snapshots-expired-with-a-faulty-one.md)
 - [Two files had one inline vector](bugs/two-files-had-one-inline-vector.md)
+- [Two snapshots of a restored source had one instant](bugs/two-snapshots-had-one-instant.md)
 
 ## Iceberg clients and connectors
 
@@ -309,6 +321,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Flink's lookup join](decisions/flinks-lookup-join.md)
 - [Iceberg manifests are written on demand, and not for clients that plan on the server](decisions/iceberg-manifests-on-demand.md)
 - [Incremental Iceberg readers get their rows or an error](decisions/incremental-iceberg-readers.md)
+- [Indexes in SQL](decisions/indexes-in-sql.md)
 - [One planner for own and followed tables](decisions/one-planner.md)
 - [Plans for connectors](decisions/plans-for-connectors.md)
 - [Plans that hold the rows, not the files](decisions/plans-of-rows.md)
@@ -565,6 +578,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A small, wide file took a request for each chunk](bugs/a-small-wide-file-took-a-request-for-each-chunk.md)
 - [A flipped bit in an offset index gave another row's values](bugs/an-offset-index-gave-another-rows-values.md)
 - [Lookups as Parquet were not counted](bugs/lookups-as-parquet-were-not-counted.md)
+- [Parquet replies had optional map keys](bugs/parquet-replies-had-optional-map-keys.md)
 - [Polars could not read our Parquet](bugs/polars-could-not-read-our-parquet.md)
 - [Checking foreign values at import](bugs/values-that-a-footer-hides.md)
 - [What fuzzing the parsers found](bugs/what-fuzzing-the-parsers-found.md)
@@ -573,6 +587,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 **Decisions**
 
+- [A backup of a running cluster](decisions/backup-of-a-running-cluster.md)
 - [Every start with no running peer skips instants](decisions/every-cold-start-skips-instants.md)
 - [Evidence before what cannot be undone](decisions/evidence-before-what-cannot-be-undone.md)
 - [Telling that a data file is still the same](decisions/file-identity.md)
@@ -623,6 +638,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A repair did without a sound spare](bugs/a-repair-did-without-a-sound-spare.md)
 - [A repair missed what cleanup had taken](bugs/a-repair-missed-what-cleanup-had-taken.md)
 - [A repair reported a key set that had just been made again](bugs/a-repair-reported-a-key-set-just-made-again.md)
+- [A repair took a late row for proof](bugs/a-repair-took-a-late-row-for-proof.md)
 - [A repaired vector was dated too late](bugs/a-repaired-vector-was-dated-too-late.md)
 - [A repeat undid the return to an earlier limit](bugs/a-repeat-undid-a-restored-limit.md)
 - [A resting table's run is not rebuilt](bugs/a-resting-tables-run-is-not-rebuilt.md)
@@ -689,6 +705,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 - [Cleanup lists and compares](decisions/cleanup-by-mark-and-sweep.md)
 - [Index entries of erased rows, in files that stay](decisions/entries-of-erased-rows.md)
+- [A purge that rewrites in proportion to the rows](decisions/erasure-in-proportion.md)
 - [Erasure that says what it leaves, and imports that stay put](decisions/erasure.md)
 
 **Bugs**
@@ -707,6 +724,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A creation that was given up left its later files for ever](bugs/a-job-that-was-given-up-left-files-for-ever.md)
 - [A large merge put off erasure](bugs/a-large-merge-put-off-erasure.md)
 - [A punctual writer stopped all expiry](bugs/a-punctual-writer-stopped-expiry.md)
+- [A purge did not ask the source](bugs/a-purge-did-not-ask-the-source.md)
 - [A purge kept naming an unfinished file of metadata](bugs/a-purge-kept-naming-unfinished-metadata.md)
 - [A purge left erased rows on an idle table](bugs/a-purge-left-erased-rows-on-an-idle-table.md)
 - [A purge left files that clients cannot read](bugs/a-purge-left-files-that-clients-cannot-read.md)
@@ -761,6 +779,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [What limited 3 billion rows on separate machines](decisions/separate-machines.md)
 - [The memory cases with ten times their rows](decisions/the-memory-cases-with-ten-times-their-rows.md)
 - [What grew faster than the workers](decisions/what-grew-with-the-workers.md)
+- [Where the job at full size lost its time](decisions/where-the-full-size-job-lost-its-time.md)
 
 **Bugs**
 
@@ -775,6 +794,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A task crowded itself out](bugs/a-task-crowded-itself-out.md)
 - [A versioned bucket filled the sequencer's heap](bugs/a-versioned-bucket-filled-the-heap.md)
 - [An import of large pages ran out of memory](bugs/an-import-of-large-pages-ran-out-of-memory.md)
+- [Cleanup held a folder's names five times](bugs/cleanup-held-a-folder-five-times.md)
 - [Cleanup ran out of memory while it read outputs](bugs/cleanup-ran-out-of-memory-reading-outputs.md)
 - [Compacting many files ended the server](bugs/compacting-many-files-ended-the-server.md)
 - [Deleting many files ended each sequencer](bugs/deleting-many-files-ended-each-sequencer.md)
@@ -782,6 +802,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Scans of huge values end a server that has cached large footers](bugs/huge-values-beside-cached-footers.md)
 - [An import of large footers killed each server in turn](bugs/large-footers-killed-every-server.md)
 - [Lists of files outgrew the heap](bugs/lists-of-files-outgrew-the-heap.md)
+- [Lookups behind a slow store filled the heap](bugs/lookups-behind-a-slow-store-filled-the-heap.md)
 - [Many deletes killed a worker](bugs/many-deletes-killed-a-worker.md)
 - [One lookup killed every server](bugs/one-lookup-killed-every-server.md)
 - [One request that outgrew the heap](bugs/one-request-that-outgrew-the-heap.md)
@@ -790,6 +811,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Routes died of their largest inputs](bugs/routes-died-of-their-largest-inputs.md)
 - [Several tails filled a server](bugs/several-tails-filled-a-server.md)
 - [Sorters together killed a worker](bugs/sorters-together-killed-a-worker.md)
+- [Spare buffers filled the workers' heaps, and their pauses had them shunned](bugs/spare-buffers-filled-the-workers-heaps.md)
 - [The cache outgrew its budget](bugs/the-cache-outgrew-its-budget.md)
 - [Two lists in a plan ended a server](bugs/two-lists-in-a-plan-ended-a-server.md)
 - [Uploads took more memory than they had claimed](bugs/uploads-took-more-than-they-claimed.md)
@@ -823,6 +845,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A gateway's 404 ended a starting node](bugs/a-gateways-404-ended-a-starting-node.md)
 - [A hand-over failed running jobs for good](bugs/a-hand-over-failed-running-jobs.md)
 - [A killed node left a ghost server for 0.3.0](bugs/a-killed-node-left-a-ghost-server.md)
+- [A resting table stayed at its level](bugs/a-resting-table-stayed-at-its-level.md)
 - [A resting table was read below level 5](bugs/a-resting-table-was-read-below-level-5.md)
 - [A revoked token still worked](bugs/a-revoked-token-still-worked.md)
 - [A row that level 4 had dropped stayed missing](bugs/a-row-that-level-4-had-dropped-stayed-missing.md)
@@ -846,6 +869,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The Kubernetes workers could follow nothing](bugs/kubernetes-workers-could-follow-nothing.md)
 - [Old levels held up reads and commits](bugs/old-levels-held-up-reads-and-commits.md)
 - [One lost listing delayed a takeover](bugs/one-lost-listing-delayed-a-takeover.md)
+- [The status page misled a first user](bugs/the-status-page-misled-a-first-user.md)
 - [The status page showed another question's rows](bugs/the-status-page-showed-other-rows.md)
 - [Two clusters started in one folder](bugs/two-clusters-started-in-one-folder.md)
 - [Two guards refused what had worked](bugs/two-guards-refused-too-much.md)
@@ -903,6 +927,8 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The failover check built its index only once](bugs/the-failover-check-built-only-once.md)
 - [The judge misplaced a commit in doubt](bugs/the-judge-misplaced-a-commit-in-doubt.md)
 - [The judge held a refusal against another try's parts](bugs/the-judge-read-another-trys-parts.md)
+- [The judge wanted a snapshot of an empty deletion](bugs/the-judge-wanted-a-snapshot-of-an-empty-deletion.md)
+- [The model's Delta had no witness](bugs/the-models-delta-had-no-witness.md)
 - [The simulation forgot what a repair expires](bugs/the-simulation-forgot-what-a-repair-expires.md)
 - [The simulation misplaced a read of the latest instant](bugs/the-simulation-misplaced-a-read-of-the-latest.md)
 - [The simulation took any pin for a build's cut](bugs/the-simulation-took-any-pin-for-a-cut.md)
