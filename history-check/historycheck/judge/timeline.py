@@ -14,9 +14,9 @@ class Timeline:
     """Every event that some server showed. Many instants have none."""
 
     def __init__(self, calls: list[Call]) -> None:
-        self.sightings = [
-            (event, call) for call in calls if call.kind == "timeline" and call.ok for event in call.reply["events"]
-        ]
+        replies = [call for call in calls if call.kind == "timeline" and call.ok]
+        # Release 0.5.0 ignores no write, and lacks that field.
+        self.sightings = [({"ignored": 0} | event, call) for call in replies for event in call.reply["events"]]
         self.events: dict[int, Json] = dict(sorted({event["instant"]: event for event, _ in self.sightings}.items()))
         self._instants = [0, *self.events, inf]
         self._times = [unix_time(event["time"]) for event in self.events.values()]
