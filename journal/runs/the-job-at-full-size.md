@@ -223,3 +223,34 @@ On S3 the table has six prefixes of 5,500 each. A followed table's files are in 
 
 All 2,201 commits passed. During the job they took 394 ms at the median, **1,435 ms at the p99** and 2,980 ms at most, from when the write was due. No idle window was measured beside that.
 The locked steps took 291, 119 and 154 ms, and the 2.88 million requests cost $1.79. All 4,332 answers were right, and the indexes were not verified. With no writers left, a whole row took 0.40 s at the median, and a page of a postcode 0.81 s.
+
+### Run 6, followed, with no fault: 177 s
+
+This is main at 0f13c700, whose build is that of run 4. So **the crash of run 4 added less than two runs differ by.** This one's take-in was 4 s longer, and its workers were two thirds idle for 20 s between the sort and the merge, where run 4's were for 10 s.
+
+| Phase | Seconds | Workers: computing, network, stolen, idle |
+| --- | --- | --- |
+| Take-in and plan | 0 to 26 | 22%, 7%, 8%, 63% |
+| Sorting | 26 to 110 | 57%, 24%, 14%, 5% |
+| The last sorts, and the first merges | 110 to 130 | 18%, 8%, 7%, 67% |
+| Merging | 130 to 170 | 55%, 25%, 16%, 5% |
+| The last merges, and closing | 170 to 177 | 20%, 11%, 9%, 61% |
+
+The nodes took 16,132 core-seconds: sorts 8,450, merges 3,522, footers 461, workers outside tasks 3,303, and servers 307. The job read 0.67% of the table in 6.3 requests a file. Its 1.94 million requests cost $1.32.
+The locked steps took 102, 110 and 112 ms, and all 3,339 answers were right.
+
+**What stands between 177 s and 100 s.** The workers are busy for 135 s of it, so removing every wait would not be enough.
+
+| | Seconds of all 200 cores | The limit counted |
+| --- | ---: | ---: |
+| The workers' processes | 79 | 24 |
+| The tunnels and the kernel, for 1,218 GB in and 974 GB out | 34 | 25 |
+| Stolen by the hosts | 21 | 5 |
+| Idle | 43 | 0 |
+
+No single method has over 9% of a worker's profile, which is zstd's decompression of the keys. A sort takes 269 ns a row for both indexes and a merge 112, on these virtual cores, where the floor of 150 was counted on quicker ones.
+Real network cards and whole cores would remove most of the second and third lines. That would give about 125 s, by extrapolation.
+
+### The same lease's last questions
+
+**Are five times the workers three times as fast, and are a thousand processes as fast as a few on the same 200 cores?** One machine has neither the cores nor the memory. A fifth of the table answers both, so the stores write 48,000 files with a new seed. The run on 40 cores comes last, once the other workers have been given back.
