@@ -254,3 +254,24 @@ Real network cards and whole cores would remove most of the second and third lin
 ### The same lease's last questions
 
 **Are five times the workers three times as fast, and are a thousand processes as fast as a few on the same 200 cores?** One machine has neither the cores nor the memory. A fifth of the table answers both, so the stores write 48,000 files with a new seed. The run on 40 cores comes last, once the other workers have been given back.
+
+### Run 7, half of the workers fall silent: 184 s
+
+This is run 6's code on the whole table, and it came before the smaller table was written. The moment was drawn from 25 to 170 s, and came out as 63 s, when two fifths were sorted.
+Then 25 of the 50 workers were frozen for 8 s and killed. Each was started again a second later with an empty folder and a cold heap. Their machines stayed up, so connections were still accepted meanwhile.
+
+**That added 4%,** where 25% is allowed. The two tenths of the sort around the loss took 28 s in place of 16, and the merge read 74 GB from the stores in place of 9. The job read 0.73% of the table, and its requests cost $1.45.
+All 3,378 answers were right, and the indexes were not verified. The same loss during the merge, and a steady loss of workers, were not tried at this size.
+
+### A thousand workers: not answered
+
+Each machine was to run twenty workers of one slot and 512 MB. In three tries they never all started, so the job never began.
+
+| Try | What happened to the main store |
+| --- | --- |
+| All at once | It reached the 20,000 open files that a process may have there. |
+| Fifty every five seconds | Its heap of 1.5 GB filled at 16,000 connections. |
+| The same, with a heap of 9 GB | It reached 20,000 open files again, when about half of the workers were ready. |
+
+The limit is the rig's, and S3 has none like it. But **a worker's start is dear on a cluster of 97 stores.** By the main store's counters it makes roughly 300 requests there, over 25 to 50 connections. We did not find out which requests those are.
+The pause between starts did not help enough, and was not kept.
