@@ -1,5 +1,7 @@
 # The customer's job at full size
 
+The followed job takes 177 s, and both indexes verify: see [the third lease](#the-third-lease-its-question). What comes before that is how it got there.
+
 ## The question, written before any machine was started
 
 **How long do 240,000 wide files take from `follow` to two ready indexes on 200 worker cores, and where does that time go?** One machine cannot say. The files' own columns take 1.1 TB, and the pieces and indexes 0.6 TB more, where this machine has 80 GB.
@@ -127,7 +129,7 @@ The table has the seed 31007, and took nine minutes to write. The stores wrote f
 
 ### Run 1, large writes to S3 only: 313 s
 
-This is main at f9102a81 with ec12bccb. Three workers and both servers ran async-profiler.
+This is main at 64d9040f, with the change that became 89b67c2e. Three workers and both servers ran async-profiler.
 
 | Phase | Seconds | Workers: computing, network, stolen, idle | What it waited for |
 | --- | --- | --- | --- |
@@ -136,19 +138,19 @@ This is main at f9102a81 with ec12bccb. Three workers and both servers ran async
 | Sorting, the rest | 113 to 198 | 40%, 17%, 9%, 34% | Another store's disk, from 160 to 180 s |
 | Merging | 198 to 313 | 41%, 17%, 12%, 30% | Its first 5% took 30 s, and it read 200 GB from the stores |
 
-- **The CPU that is in no task is the collector's.** It had 26% of the workers' samples, most of it in full collections that moved 8 GB of arrays. Those were spare sort buffers, held by soft references. The compiler had most of another 10%.
+- **The CPU that is in no task is the collector's.** It had 26% of the workers' samples, most of it in full collections that moved 8 GB of arrays. Those were spare sort buffers, held by soft references. The compiler and the JVM's other threads had another 10%.
 - **A pause made more work.** A keeper that paused for a collection was shunned for 30 s, so merges read its pieces from the stores.
 - **A store that did not answer failed whole tasks,** which read 135 GB again, and workers were set aside for it, for up to 40 s.
 - The stores read 8 MB ahead, which is more than a file. We set that to 256 KB afterwards.
 
 **All 4,678 answers were right.** But an open loop of ten whole rows and one page of a postcode a second was too much. It asks for over 350 MB/s, a server's link gave about 200, and the driver alone holds all recent files.
-Lookups piled up, took 11 s at the median, and filled one server's heap of 9.6 GB. 26 of them failed with "it has stopped answering". The later runs ask at a fifth of that rate.
+Lookups piled up, took 11 s at the median, and filled one server's heap of 9.6 GB. 26 of them failed with "it has stopped answering". The later runs ask at a fifth of that rate, so the fix of the heap has not been seen at this size.
 
 **`verify` had not ended after 5.5 minutes, and we stopped it.** Each of the two verifications compared the table with its source, and the background check began a third comparison. Each reads every key, since equality deletes reach every file.
 
 ### Run 2, less collecting: 209 s
 
-This is 2714a113 with 9a2ff030. Spare buffers are held weakly, a paused keeper is shunned for 2 s, and a store's outage sets no worker aside. The heap is touched at the start, with a young generation of 512 MB. No store stalled, so the gain is partly luck.
+This is the work that became 55640e86. Spare buffers are held weakly, a paused keeper is shunned for 2 s, and a store's outage sets no worker aside. The heap is touched at the start, with a young generation of 512 MB. No store stalled, so the gain is partly luck.
 
 | Phase | Seconds | Workers: computing, network, stolen, idle | What it waited for |
 | --- | --- | --- | --- |
@@ -172,11 +174,11 @@ This is 2714a113 with 9a2ff030. Spare buffers are held weakly, a paused keeper i
 
 ### Run 3: void
 
-It ran 63e35cfc, which uses a task's sorter again, and had 70% merged at 162 s, where run 2 took 189. Then our script killed the sequencer, and six seconds later its successor too.
+It ran the work that became d0d07a8c, which uses a task's sorter again, and had 70% merged at 162 s, where run 2 took 189. Then our script killed the sequencer, and six seconds later its successor too.
 
 ### Run 4, with the sequencer killed at 90%: 177 s
 
-This is 962a07db. It uses sorters again, puts a late piece to another store, and copies a build's last tasks off a crowded worker. The heap now has a real minimum: with only an initial size, each full collection had shrunk it, and touching it again took 5% of the CPU.
+This is the work that became f44134f3. It uses sorters again, puts a late piece to another store, and copies a build's last tasks off a crowded worker. The heap now has a real minimum: with only an initial size, each full collection had shrunk it, and touching it again took 5% of the CPU.
 
 | Phase | Seconds | Workers: computing, network, stolen, idle | What it waited for |
 | --- | --- | --- | --- |
@@ -188,7 +190,7 @@ This is 962a07db. It uses sorters again, puts a late piece to another store, and
 
 The server's log has both indexes ready at 173 s. The benchmark says 177 s, since its clock ran on while it asked the dead server for its counters.
 
-**The crash added about 3 s.** The sequencer was killed at 156 s, with 70% merged, and the other server had the table 1.6 s later. The next 25% took 12.2 s, where the 25% before took 10.1 s. That is within one run: no run of this code went without a crash.
+**The crash added about 3 s.** The sequencer was killed at 156 s, with 70% merged, and the other server had the table 1.6 s later. The next 25% took 12.2 s, where the 25% before took 10.1 s. Run 6 has the same build with no crash.
 The nodes took 16,486 core-seconds, without what the killed server had spent. Sorts had 8,575, merges 3,631, and the workers 3,487 outside tasks. The 1.94 million requests cost $1.33, and the locked steps took 166, 80 and 79 ms.
 
 **Both indexes verified as exact,** with 31,467,680,803 rows each, which is the model's count. All 3,801 answers were right, and no lookup failed.
@@ -263,6 +265,18 @@ Then 25 of the 50 workers were frozen for 8 s and killed. Each was started again
 **That added 4%,** where 25% is allowed. The two tenths of the sort around the loss took 28 s in place of 16, and the merge read 74 GB from the stores in place of 9. The job read 0.73% of the table, and its requests cost $1.45.
 All 3,378 answers were right, and the indexes were not verified. The same loss during the merge, and a steady loss of workers, were not tried at this size.
 
+### Five times the workers are 2.5 times as fast, on a fifth of the table
+
+Both runs have run 6's code and the seed 31019, with 48,000 files under the whole ingest. The goal of three times is **missed** for the job, and met from the plan on.
+
+| Workers' cores | The job, s | Until `follow` returned | From then on | Core-seconds, and those of workers outside tasks | Workers idle | Answers, all right |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 40 | 146.0 | 11.6 | 134.4 | 3,363 and 608 | 11% | 3,060 |
+| 200 | 59.1 | 16.7 | 42.4 | 4,400 and 1,451 | 41% | 2,479 |
+
+The take-in does not shrink. On 200 cores nine tenths of the machines had read their footers at 9 s, and the last one at 14 s. Each further worker also costs about 20 core-seconds outside tasks, which we take for its warm-up.
+The whole table on 40 cores would take about 690 s at that pace, which is 3.9 times its 177 s. That is extrapolated: its pieces would not fit ten workers' disks.
+
 ### A thousand workers: not answered
 
 Each machine was to run twenty workers of one slot and 512 MB. In three tries they never all started, so the job never began.
@@ -275,3 +289,7 @@ Each machine was to run twenty workers of one slot and 512 MB. In three tries th
 
 The limit is the rig's, and S3 has none like it. But **a worker's start is dear on a cluster of 97 stores.** By the main store's counters it makes roughly 300 requests there, over 25 to 50 connections. We did not find out which requests those are.
 The pause between starts did not help enough, and was not kept.
+
+### What the lease cost
+
+It took 725 core-hours in 108 minutes. About 45 went to the void run, 24 to a driver that we had stopped by mistake, and 60 to the thousand workers. The verifications took 110.
