@@ -929,6 +929,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The judge held a refusal against another try's parts](bugs/the-judge-read-another-trys-parts.md)
 - [The judge wanted a snapshot of an empty deletion](bugs/the-judge-wanted-a-snapshot-of-an-empty-deletion.md)
 - [The model's Delta had no witness](bugs/the-models-delta-had-no-witness.md)
+- [The release check ran an example that had changed](bugs/the-release-check-ran-an-example-that-had-changed.md)
 - [The simulation forgot what a repair expires](bugs/the-simulation-forgot-what-a-repair-expires.md)
 - [The simulation misplaced a read of the latest instant](bugs/the-simulation-misplaced-a-read-of-the-latest.md)
 - [The simulation took any pin for a build's cut](bugs/the-simulation-took-any-pin-for-a-cut.md)
