@@ -22,6 +22,7 @@ final class RecentRanks implements AutoCloseable {
 
     private static final int LEAST_SLOTS = 4;
     private static final int WORDS = 3;
+    private static final int KEYS_FETCHED_AHEAD = 128;
 
     private final Heap.Claim memory;
     private final @Nullable Shard[] shards;
@@ -32,6 +33,12 @@ final class RecentRanks implements AutoCloseable {
     private long unseen;
 
     private boolean hasForgotten;
+
+    private long highestNoted = Rank.LEAST;
+
+    /** Keeps the compiler from dropping the reads of {@link #fetchAhead}. */
+    @SuppressWarnings("UnusedVariable")
+    private long fetched;
 
     /** @param greatest of all the rows that it will not be told of */
     RecentRanks(Heap heap, long mostKeys, long greatest) {
@@ -48,11 +55,19 @@ final class RecentRanks implements AutoCloseable {
      */
     synchronized void recall(CommitWrites writes, int fromKey, int toKey, long[] rows, BitSet unknown) {
         DigestTable keys = writes.keys();
+        int fetchedTo = fromKey;
         for (int key = fromKey; key < toKey; key++) {
+            long unaffected = writes.unaffectedByRowsUpTo(key);
+            if (unaffected >= Math.max(unseen, highestNoted)) {
+                continue;
+            }
+            if (key >= fetchedTo) {
+                fetchedTo = fetchAhead(keys, key, toKey);
+            }
             Shard shard = shardOf(keys.high(key));
             int slot = shard.slotOf(keys.high(key), keys.low(key));
             long bound = boundAt(shard, slot);
-            if (bound > writes.unaffectedByRowsUpTo(key)) {
+            if (bound > unaffected) {
                 if (shard.exact.get(slot)) {
                     rows[key] = bound;
                 } else {
@@ -60,6 +75,17 @@ final class RecentRanks implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** Nearly every slot is outside the processor's caches, and reads that nothing branches on wait for memory side by side. */
+    private int fetchAhead(DigestTable keys, int fromKey, int toKey) {
+        int end = Math.min(toKey, fromKey + KEYS_FETCHED_AHEAD);
+        long sum = 0;
+        for (int key = fromKey; key < end; key++) {
+            sum += shardOf(keys.high(key)).touch(keys.low(key));
+        }
+        fetched = sum;
+        return end;
     }
 
     private long boundAt(Shard shard, int slot) {
@@ -76,6 +102,7 @@ final class RecentRanks implements AutoCloseable {
             int slot = shard.slotOf(row.high(), row.low());
             if (!shard.exact.get(slot) && (!shard.has(slot) || shard.rank(slot) < row.rank())) {
                 shard.put(row.high(), row.low(), row.rank(), false);
+                highestNoted = Math.max(highestNoted, row.rank());
             }
         }
     }
@@ -115,8 +142,13 @@ final class RecentRanks implements AutoCloseable {
 
     /** Takes the ranks that a commit has left for those of these keys that it wrote. */
     synchronized void note(DigestTable keys, int fromKey, int toKey, BitSet written, long[] rows) {
+        int fetchedTo = fromKey;
         for (int key = fromKey; key < toKey && !closed; key++) {
             if (written.get(key)) {
+                if (key >= fetchedTo) {
+                    fetchedTo = fetchAhead(keys, key, toKey);
+                }
+                highestNoted = Math.max(highestNoted, rows[key]);
                 shardWithRoom(keys.high(key)).put(keys.high(key), keys.low(key), rows[key], true);
             }
         }
@@ -205,8 +237,17 @@ final class RecentRanks implements AutoCloseable {
             return IntStream.range(0, slots()).filter(this::has);
         }
 
+        long touch(long low) {
+            int slot = homeOf(low);
+            return words[slot * WORDS] + rank(slot) + (exact.get(slot) ? 1 : 0);
+        }
+
+        private int homeOf(long low) {
+            return (int) Math.unsignedMultiplyHigh(low, slots());
+        }
+
         int slotOf(long high, long low) {
-            int slot = (int) Math.unsignedMultiplyHigh(low, slots());
+            int slot = homeOf(low);
             while (has(slot) && (words[slot * WORDS] != high || words[slot * WORDS + 1] != low)) {
                 slot = slot + 1 == slots() ? 0 : slot + 1;
             }
