@@ -385,16 +385,19 @@ public final class TableReader {
                         ? views.judgedBy(loaded, view)
                         : view;
                 stoodIn = searched != real || judged != view;
-                return rows(
-                        question,
-                        judged,
-                        detour.around(view.state(), searched),
-                        detour,
-                        after,
-                        limit,
-                        fetches,
-                        room,
-                        trace);
+                return RanksInSettling.checking(
+                        TableReader.this,
+                        view,
+                        rows(
+                                question,
+                                judged,
+                                detour.around(view.state(), searched),
+                                detour,
+                                after,
+                                limit,
+                                fetches,
+                                room,
+                                trace));
             }
 
             @Override

@@ -56,6 +56,8 @@ record RoundSteps(Term term, Job job, RangeOwners keepers, Set<Long> unfit, Roun
                 if (!(new RoundSteps(term, job, keepers, unfit, pass).run() instanceof List<DeleteLogShard> found)) {
                     return OptionalLong.empty();
                 }
+                io.tidemark.engine.lookup.RanksInSettling.fetchRanksOfHits(
+                        io.tidemark.engine.liveness.Readers.of(term.node()), state, found);
                 pieces.addAll(found);
                 doubted = pass.index() != null && state.following() != null ? pass : doubted;
             }
