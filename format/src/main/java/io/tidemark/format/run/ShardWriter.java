@@ -19,7 +19,7 @@ final class ShardWriter implements BlockSink, AutoCloseable {
     /** To erase a row, a purge rewrites the shard that has it. Smaller ones would cost more in requests than that saves. */
     private static final int SHARDS_OF_A_LARGE_RUN = 512;
 
-    private static final int LEAST_ENTRIES_OF_A_SHARD = 1 << 18;
+    private static final int LEAST_ENTRIES_OF_A_SHARD = 1 << 30;
 
     /** Each holds its last bytes until the store has answered. */
     private static final int LEAST_SHARDS_ENDING = 4;
