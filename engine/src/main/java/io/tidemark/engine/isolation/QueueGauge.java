@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 final class QueueGauge {
     /** Who would wait in the queue. */
     enum Waiter {
-        COMMIT(Duration.ofMillis(5)),
+        COMMIT(Duration.ofNanos(1000 * Long.getLong("x.other", 5000))),
         /** It bears a queue that keeps the store fully busy. */
         LOOKUP(Duration.ofMillis(400));
 
@@ -33,7 +33,7 @@ final class QueueGauge {
     record Use(Waiter waiter, String absent) {}
 
     /** Index entries and chance need the rest of the promised 20%. */
-    private static final double RISE_ALLOWED = 0.12;
+    private static final double RISE_ALLOWED = Integer.getInteger("x.rise", 12) / 100.0;
     /** One stall, which may be this server's own, must not count for more than a few seconds of calm. */
     private static final double MOST_LOST_BY_ONE = 1;
 
