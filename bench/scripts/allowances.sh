@@ -17,6 +17,6 @@ followed=(--follow --key none --rows 8000000 --rows-per-commit 3000)
 rise followed-5000-12 0 5000 12 "${followed[@]}" &
 rise followed-1500-12 6 1500 12 "${followed[@]}" &
 rise followed-1500-4 12 1500 4 "${followed[@]}" &
-rise followed-least 18 1500 -50 "${followed[@]}" &
+rise followed-least 18 5000 0 "${followed[@]}" &
 rise narrow-5000-6 24 5000 6 --rows 10000000 &
 wait

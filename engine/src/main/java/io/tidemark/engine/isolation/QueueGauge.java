@@ -111,7 +111,7 @@ final class QueueGauge {
     }
 
     synchronized Room room() {
-        return new Room(slack, usual.isEmpty() ? 0 : (long) Math.exp(allowed) - use.waiter.otherNanos, holdsBack());
+        return new Room(slack, usual.isEmpty() ? 0 : (long) Math.exp(allowed) - use.waiter.otherNanos, holdsBack() || RISE_ALLOWED == 0);
     }
 
     /** Requests that come behind a measure's last ping cannot slow it. */
