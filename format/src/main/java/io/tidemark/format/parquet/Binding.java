@@ -7,6 +7,7 @@ import io.tidemark.core.Since;
 import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.parquet.read.Projection;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Partition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param unchecked its footer left some values in doubt. Reads check those, and {@link MisreadFiles} looks for their quirks.
  * @param blank the file's columns that have no value, and a type that does not fit. They are read as if they had no type.
  * @param otherNumbers it has integers where the table has doubles, or the other way round, and each value fits exactly
+ * @param partition in a table with {@code partition_by}, that of all its rows, dead or alive. With none they may be in any.
  */
 public record Binding(
         boolean byFieldId,
@@ -39,7 +41,10 @@ public record Binding(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> blank,
 
         @Since(Binding.LEVEL_OF_FITTING_BY_VALUES) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        boolean otherNumbers) {
+        boolean otherNumbers,
+
+        @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        Partition partition) {
 
     /** Earlier releases neither convert such numbers nor look for values in a column that is called blank. */
     static final int LEVEL_OF_FITTING_BY_VALUES = 6;
@@ -72,7 +77,7 @@ public record Binding(
             boolean displaced,
             int revision,
             @Nullable FieldNames names) {
-        this(byFieldId, constants, quirk, displaced, revision, names, false, null, false);
+        this(byFieldId, constants, quirk, displaced, revision, names, false, null, false, null);
     }
 
     /** As for the files that users name or upload, and never those of another table format. */
@@ -97,7 +102,8 @@ public record Binding(
                 names,
                 true,
                 blank,
-                otherNumbers);
+                otherNumbers,
+                partition);
     }
 
     /** Whether it comes from {@link #checkingTimes}. */
@@ -106,16 +112,32 @@ public record Binding(
     }
 
     public Binding withNames(@Nullable FieldNames mapped) {
-        return new Binding(byFieldId, constants, quirk, displaced, revision, mapped, unchecked, blank, otherNumbers);
+        return new Binding(
+                byFieldId, constants, quirk, displaced, revision, mapped, unchecked, blank, otherNumbers, partition);
+    }
+
+    Binding withPartition(@Nullable Partition ofAllRows) {
+        return new Binding(
+                byFieldId, constants, quirk, displaced, revision, names, unchecked, blank, otherNumbers, ofAllRows);
     }
 
     public Binding withUnchecked(boolean inDoubt) {
-        return new Binding(byFieldId, constants, quirk, displaced, revision, names, inDoubt, blank, otherNumbers);
+        return new Binding(
+                byFieldId, constants, quirk, displaced, revision, names, inDoubt, blank, otherNumbers, partition);
     }
 
     Binding inspected(@Nullable String foundQuirk, boolean foundDisplaced, boolean leftUnchecked) {
         return new Binding(
-                byFieldId, constants, foundQuirk, foundDisplaced, REVISION, names, leftUnchecked, blank, otherNumbers);
+                byFieldId,
+                constants,
+                foundQuirk,
+                foundDisplaced,
+                REVISION,
+                names,
+                leftUnchecked,
+                blank,
+                otherNumbers,
+                partition);
     }
 
     /**
@@ -155,7 +177,8 @@ public record Binding(
     }
 
     private Binding fitted(@Nullable List<String> untyped, boolean converts) {
-        return new Binding(byFieldId, constants, quirk, displaced, revision, names, unchecked, untyped, converts);
+        return new Binding(
+                byFieldId, constants, quirk, displaced, revision, names, unchecked, untyped, converts, partition);
     }
 
     /** Whether its quirk is the type that a data frame gives a column with missing values. */

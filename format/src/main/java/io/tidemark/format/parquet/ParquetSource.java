@@ -3,6 +3,7 @@ package io.tidemark.format.parquet;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.Origin;
 import io.tidemark.format.parquet.identity.BlockSums;
+import io.tidemark.format.schema.Partition;
 import io.tidemark.store.Locations;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,10 @@ public record ParquetSource(
 
     public ParquetSource withBinding(Binding other) {
         return new ParquetSource(location, size, etag, footerLength, footerChecksum, rows, other, digest, blockSums);
+    }
+
+    public ParquetSource inPartition(@Nullable Partition ofAllRows) {
+        return withBinding(binding.withPartition(ofAllRows));
     }
 
     public ParquetSource withIdentity(String newEtag, String newDigest) {

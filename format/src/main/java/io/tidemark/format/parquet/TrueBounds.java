@@ -31,6 +31,7 @@ public final class TrueBounds {
                 file.names(),
                 file.unchecked(),
                 file.blank(),
-                file.otherNumbers());
+                file.otherNumbers(),
+                file.partition());
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.format.part;
 
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.tail.Positions;
 import java.util.Collection;
@@ -30,6 +31,10 @@ public record OfferedPart(
 
     public OfferedPart with(RankedKeys keys) {
         return new OfferedPart(part, omissions, updates, keys, ignored);
+    }
+
+    public OfferedPart withData(ParquetSource same) {
+        return new OfferedPart(new Part(same, part.keys(), part.entries()), omissions, updates, ranked, ignored);
     }
 
     public OfferedPart ignoring(Positions late) {

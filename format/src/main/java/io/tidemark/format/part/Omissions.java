@@ -121,6 +121,15 @@ public final class Omissions {
         return first;
     }
 
+    /** Those of some of the rows that {@link #takeFirst} gave, which then count from 0. */
+    Omissions pick(RoaringBitmap positions) {
+        Omissions picked = new Omissions(said);
+        picked.addUnits(units);
+        rowsByField.forEach((field, rows) -> RoaringBitmap.and(rows, positions)
+                .forEach((int position) -> picked.rowsOf(field).add(positions.rank(position) - 1)));
+        return picked;
+    }
+
     public Omissions copy() {
         Omissions copy = new Omissions(said);
         copy.addUnits(units);

@@ -85,7 +85,10 @@ public final class PartLoader {
             if (sidecar.dataSize() != token.dataSize()) {
                 throw ErrorCode.INVALID.error("Invalid part '" + token + "': it does not match the stored upload");
             }
-            ParquetSource data = footer == null ? null : confirmed(scheduler.await(footer), sidecar);
+            ParquetSource data = footer == null
+                    ? null
+                    : confirmed(scheduler.await(footer), sidecar)
+                            .inPartition(PartitionNote.in(sidecar, token.sidecarLocation(), table.schema()));
             Part part = describe(table, indexesAsMeant(table, token, sidecar), token.sidecarLocation(), sidecar, data);
             if (part.keys() != null) {
                 keySets.accept(

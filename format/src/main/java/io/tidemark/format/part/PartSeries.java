@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  * whoever uploaded the rows commits them together.
  */
 public final class PartSeries {
-    private static final String SEPARATOR = "+";
+    static final String SEPARATOR = "+";
     private static final int MAX_PARTS = 256;
+
+    /** Dealing an upload's rows out by partition may add so many. Its further rows stay mixed. */
+    static final int PARTS_FOR_PARTITIONS = 1024;
     /** Lists can multiply a small upload into any number of parts, so the later ones leave such indexes to the workers. */
     private static final int PARTS_WITH_ENTRIES_OF_LISTS = 32;
 
@@ -76,7 +79,7 @@ public final class PartSeries {
     public static List<String> split(List<String> tokens) {
         List<String> single = new ArrayList<>();
         for (String token : tokens) {
-            String[] pieces = token.split(Pattern.quote(SEPARATOR), MAX_PARTS);
+            String[] pieces = token.split(Pattern.quote(SEPARATOR), MAX_PARTS + PARTS_FOR_PARTITIONS);
             // A short piece takes many times its length in memory, so a bad one ends the splitting.
             if (pieces.length > 1) {
                 Stream.of(pieces).forEach(PartToken::parse);
@@ -88,16 +91,19 @@ public final class PartSeries {
 
     public String write(PartWriter writer, Omissions omissions) {
         List<String> tokens = new ArrayList<>();
+        int steps = 0;
         do {
-            if (tokens.size() == MAX_PARTS) {
+            if (steps == MAX_PARTS) {
                 throw ErrorCode.TOO_LARGE.error("Cannot write an upload whose rows and index entries take over "
                         + ((MAX_PARTS * partBytes) >> 20) + " MiB. Split its rows over several parts.");
             }
-            if (tokens.size() == PARTS_WITH_ENTRIES_OF_LISTS) {
+            if (steps == PARTS_WITH_ENTRIES_OF_LISTS) {
                 table = table.withoutIndexesOnLists();
                 keys = keysOf(table, kind);
             }
-            tokens.add(writer.write(table, kind, nextPart(), omissions, rowCount));
+            int spareParts = PARTS_FOR_PARTITIONS + steps - tokens.size();
+            tokens.addAll(writer.write(table, kind, nextPart(), omissions, rowCount, spareParts));
+            steps++;
         } while (rows.hasNext());
         return String.join(SEPARATOR, tokens);
     }

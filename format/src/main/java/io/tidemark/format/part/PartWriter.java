@@ -5,21 +5,36 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Partition;
+import io.tidemark.format.schema.RowSize;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ObjectStore;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Uploads one part: its data file and, in parallel, its {@link Sidecar}. Safe to share between threads. */
+/** Uploads one part: its data file and, in parallel, its {@link Sidecar}. The rows of a partitioned table make a part for each partition, whose tokens are joined as in a {@link PartSeries}. Safe to share between threads. */
 public final class PartWriter {
     /** Bounds the memory that a part's keys and entries take, in its writer and in the server that commits it. */
     public static final int MAX_ROWS = 1 << 23;
 
+    /** The rows that are dealt out to partitions together, and so held in memory. */
+    private static final long BATCH_BYTES = 64 << 20;
+
+    /** Beyond that a batch would make tiny files, so compaction sorts the rest. */
+    private static final int PARTITIONS_PER_BATCH = 128;
+
+    private static final int PARALLEL_PARTITIONS = 16;
+
     /** @param movable the file's bytes, if they are to be stored together with the sidecar */
     private record Encoded(
             Optional<ParquetSource> data, Optional<byte[]> movable, Omissions omissions, Optional<Ranks> ranks) {}
+
+    /** @param schema that of the rows */
+    private record Destination(Schema schema, CompletableFuture<TableSpec> table, PartKind kind) {}
 
     private final ObjectStore store;
     private final Scheduler scheduler;
@@ -29,14 +44,28 @@ public final class PartWriter {
         this.scheduler = scheduler;
     }
 
-    /** Returns the part's token. Each row holds the values of {@link PartKind#columns}. */
+    /** Returns the token. Each row holds the values of {@link PartKind#columns}. */
     public String write(TableSpec table, PartKind kind, Iterator<Object[]> rows) {
-        return write(table, kind, rows, new Omissions(), 0);
+        return write(table.schema(), CompletableFuture.completedFuture(table), kind, rows, new Omissions());
     }
 
-    /** @param earlierRows of the same upload, which count in its limit and in the numbers of bad rows */
-    String write(TableSpec table, PartKind kind, Iterator<Object[]> rows, Omissions omissions, int earlierRows) {
-        return write(table.schema(), CompletableFuture.completedFuture(table), kind, rows, omissions, earlierRows);
+    /**
+     * @param earlierRows of the same upload, which count in its limit and in the numbers of bad rows
+     * @param spareParts how many it may write beside one
+     */
+    List<String> write(
+            TableSpec table,
+            PartKind kind,
+            Iterator<Object[]> rows,
+            Omissions omissions,
+            int earlierRows,
+            int spareParts) {
+        return write(
+                new Destination(table.schema(), CompletableFuture.completedFuture(table), kind),
+                rows,
+                omissions,
+                earlierRows,
+                spareParts);
     }
 
     /**
@@ -50,16 +79,64 @@ public final class PartWriter {
             PartKind kind,
             Iterator<Object[]> rows,
             Omissions omissions) {
-        return write(schema, table, kind, rows, omissions, 0);
+        return String.join(
+                PartSeries.SEPARATOR,
+                write(new Destination(schema, table, kind), rows, omissions, 0, PartSeries.PARTS_FOR_PARTITIONS));
     }
 
-    private String write(
-            Schema schema,
-            CompletableFuture<TableSpec> table,
-            PartKind kind,
+    private List<String> write(
+            Destination target, Iterator<Object[]> rows, Omissions omissions, int earlierRows, int spareParts) {
+        List<String> tokens = new ArrayList<>();
+        int count = earlierRows;
+        while (target.kind == PartKind.ROWS
+                && target.schema.partitioned()
+                && tokens.size() < spareParts
+                && rows.hasNext()) {
+            List<Object[]> batch = nextBatch(target.schema, rows, count);
+            Omissions ofBatch = omissions.takeFirst(batch.size());
+            int first = count;
+            tokens.addAll(scheduler.map(
+                    PartitionedBatch.deal(
+                            target.schema, batch, Math.min(PARTITIONS_PER_BATCH, spareParts - tokens.size() - 1)),
+                    PARALLEL_PARTITIONS,
+                    share -> writePart(
+                            target,
+                            share.positions().stream().mapToObj(batch::get).iterator(),
+                            ofBatch.pick(share.positions()),
+                            first,
+                            share.partition())));
+            count += batch.size();
+        }
+        if (tokens.isEmpty() || rows.hasNext()) {
+            tokens.add(writePart(target, rows, omissions, count, null));
+        }
+        return tokens;
+    }
+
+    /** Checks the rows while their numbers are still those of the input. */
+    private static List<Object[]> nextBatch(Schema schema, Iterator<Object[]> rows, int earlierRows) {
+        RowCheck check = new RowCheck(schema.columns());
+        Optional<Ranks.Builder> ranks = ranksOf(schema, PartKind.ROWS, new Omissions());
+        List<Object[]> batch = new ArrayList<>();
+        for (long bytes = 0; bytes < BATCH_BYTES && rows.hasNext(); ) {
+            int number = countRow(earlierRows + batch.size());
+            Object[] row = check.copyOf(rows.next(), number);
+            ranks.ifPresent(checking -> checking.add(row, number));
+            batch.add(row);
+            bytes += RowSize.of(row);
+        }
+        return batch;
+    }
+
+    private String writePart(
+            Destination target,
             Iterator<Object[]> rows,
             Omissions omissions,
-            int earlierRows) {
+            int earlierRows,
+            @Nullable Partition partition) {
+        Schema schema = target.schema;
+        CompletableFuture<TableSpec> table = target.table;
+        PartKind kind = target.kind;
         List<Column> columns = kind.columns(schema);
         Placement placement = new Placement(store, scheduler, kind);
         CompletableFuture<UploadName> name = table.thenApply(placement::choose);
@@ -92,8 +169,8 @@ public final class PartWriter {
             }
             feed.end();
             forFile.end();
-            Optional<ParquetSource> data =
-                    Optional.ofNullable(file).map(writer -> writer.finish(scheduler.await(location)));
+            Optional<ParquetSource> data = Optional.ofNullable(file)
+                    .map(writer -> writer.finish(scheduler.await(location)).inPartition(partition));
             Optional<byte[]> movable = upload.movable();
             encoded.complete(new Encoded(
                     data, movable, omissions.takeFirst(count - earlierRows), ranks.map(Ranks.Builder::build)));
@@ -125,7 +202,11 @@ public final class PartWriter {
         Encoded file = scheduler.await(encoded);
         Sidecar described =
                 file.data().map(alone::beside).map(file.omissions()::addTo).orElse(alone);
-        Sidecar complete = file.ranks().map(ranks -> ranks.addTo(described)).orElse(described);
+        Sidecar ranked = file.ranks().map(ranks -> ranks.addTo(described)).orElse(described);
+        Sidecar complete = file.data()
+                .map(data -> data.binding().partition())
+                .map(partition -> PartitionNote.addTo(ranked, partition))
+                .orElse(ranked);
         byte[] sidecar = complete.encode();
         PartToken token = new PartToken(table.id(), name, complete.dataSize(), sidecar.length);
         if (file.movable().isEmpty()) {

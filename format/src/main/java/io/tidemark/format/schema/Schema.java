@@ -8,12 +8,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's columns, and the ids of those that make its record key.
  *
  * @param reservedIds ids up to this one are not given to new columns, because imported files may hold dropped ones
  * @param latestBy the id of the column whose greatest value decides which of a key's rows is live, or 0 if the last one is
+ * @param partitionBy null if the table has no partitions
  */
 public record Schema(
         List<Column> columns,
@@ -21,12 +23,16 @@ public record Schema(
         int reservedIds,
 
         @Since(Schema.LEVEL_OF_LATEST_BY) @JsonProperty("latestBy") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        int latestBy) {
+        int latestBy,
+
+        @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        List<PartitionField> partitionBy) {
     public static final int LEVEL_OF_LATEST_BY = 6;
 
     public Schema {
         columns = List.copyOf(columns);
         key = List.copyOf(key);
+        partitionBy = partitionBy == null || partitionBy.isEmpty() ? null : List.copyOf(partitionBy);
     }
 
     public Schema(List<Column> columns, List<Integer> key) {
@@ -34,11 +40,32 @@ public record Schema(
     }
 
     public Schema(List<Column> columns, List<Integer> key, int reservedIds) {
-        this(columns, key, reservedIds, 0);
+        this(columns, key, reservedIds, 0, null);
     }
 
     public Schema withLatestBy(int columnId) {
-        return new Schema(columns, key, reservedIds, columnId);
+        return new Schema(columns, key, reservedIds, columnId, partitionBy);
+    }
+
+    public Schema withPartitionBy(List<PartitionField> fields) {
+        return new Schema(columns, key, reservedIds, latestBy, fields);
+    }
+
+    public Schema withColumns(List<Column> other) {
+        return new Schema(other, key, reservedIds, latestBy, partitionBy);
+    }
+
+    public boolean partitioned() {
+        return partitionBy != null;
+    }
+
+    public List<PartitionField> partitionFields() {
+        return partitionBy == null ? List.of() : partitionBy;
+    }
+
+    /** Whether the column with this id decides a row's partition. */
+    public boolean partitionedBy(int columnId) {
+        return partitionFields().stream().anyMatch(field -> field.column() == columnId);
     }
 
     /** Whether it has a {@link #latestBy}. */

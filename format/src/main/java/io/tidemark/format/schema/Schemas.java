@@ -52,7 +52,7 @@ public final class Schemas {
         Column added = new Column(0, definition.name(), Types.parse(definition.type()), false);
         List<Column> columns = new ArrayList<>(schema.columns());
         columns.addAll(number(List.of(added), new AtomicInteger(schema.lastColumnId())::incrementAndGet));
-        return new Schema(columns, schema.key(), schema.reservedIds(), schema.latestBy());
+        return schema.withColumns(columns);
     }
 
     public static Schema withLatestBy(Schema schema, String name) {

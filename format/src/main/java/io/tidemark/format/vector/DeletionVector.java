@@ -278,6 +278,16 @@ public final class DeletionVector {
             }
         }
 
+        /** Adds a file's deletes for a copy that has only the rows which the other vector lists. */
+        public void addPicked(DeletionVector dead, DeletionVector picked) {
+            for (int i = 0; i < dead.size(); i++) {
+                int place = picked.deadBefore(dead.position(i));
+                if (picked.isAt(place, dead.position(i))) {
+                    add(place, dead.instants.get(i));
+                }
+            }
+        }
+
         /** Frees the memory of the deletes that wait to be sorted. */
         public void pack() {
             packed = build();
