@@ -15,10 +15,10 @@ import io.tidemark.store.WholeObjects;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +45,7 @@ public record Replacements(Storage node, TableState state) {
         List<DataFile> outputs = state.history().headMap(wanted, true).values().stream()
                 .filter(event -> event.kind() == Event.Kind.COMPACT && event.instant() > state.horizon())
                 .flatMap(event -> state.files().addedAt(event.instant()).stream())
-                .filter(output -> lineOf(output).stream().anyMatch(file -> !file.removed() && needed.test(file)))
+                .filter(output -> isNeeded(output, needed))
                 .toList();
         for (List<DataFile> group : Groups.ofSize(outputs, PARALLEL_READS)) {
             Optional<DataFile> kept = node.scheduler().map(group, PARALLEL_READS, this::ifFlawed).stream()
@@ -58,17 +58,24 @@ public record Replacements(Storage node, TableState state) {
         return Optional.empty();
     }
 
-    /** An output, and those of the later compactions that took its rows. */
-    private List<DataFile> lineOf(DataFile output) {
-        return Stream.iterate(Optional.of(output), Optional::isPresent, file -> file.flatMap(this::successorOf))
-                .map(Optional::orElseThrow)
-                .toList();
+    /** Whether it is still in the table and passes the test, or an output that may have taken its rows does. */
+    private boolean isNeeded(DataFile output, Predicate<DataFile> needed) {
+        return output.removed()
+                ? successorsOf(output).stream().anyMatch(later -> isNeeded(later, needed))
+                : needed.test(output);
     }
 
-    private Optional<DataFile> successorOf(DataFile file) {
+    /** Whether all its rows can be read from the outputs of later compactions. */
+    private boolean isReplacedSoundly(DataFile output) {
+        Collection<DataFile> successors = successorsOf(output);
+        return !successors.isEmpty()
+                && successors.stream().allMatch(later -> flawOf(later).isEmpty() || isReplacedSoundly(later));
+    }
+
+    private Collection<DataFile> successorsOf(DataFile file) {
         return state.history().get(file.removedAt()) instanceof Event event && event.kind() == Event.Kind.COMPACT
-                ? state.files().addedAt(event.instant()).stream().findFirst()
-                : Optional.empty();
+                ? state.files().addedAt(event.instant())
+                : List.of();
     }
 
     private Optional<String> flawOf(DataFile output) {
@@ -78,19 +85,15 @@ public record Replacements(Storage node, TableState state) {
 
     /** Unless a later output has its rows. */
     private Optional<DataFile> ifFlawed(DataFile output) {
-        return flawOf(output)
-                .filter(_ -> lineOf(output).stream()
-                        .skip(1)
-                        .allMatch(later -> flawOf(later).isPresent()))
-                .map(flaw -> {
-                    long before = output.addedAt() - 1;
-                    LOG.warn(
-                            "Table {} keeps instant {} and the files that a compaction then replaced, since its output {}. Read the rows at that instant, and run `tidemark repair`.",
-                            state.name(),
-                            before,
-                            flaw);
-                    return output;
-                });
+        return flawOf(output).filter(_ -> !isReplacedSoundly(output)).map(flaw -> {
+            long before = output.addedAt() - 1;
+            LOG.warn(
+                    "Table {} keeps instant {} and the files that a compaction then replaced, since its output {}. Read the rows at that instant, and run `tidemark repair`.",
+                    state.name(),
+                    before,
+                    flaw);
+            return output;
+        });
     }
 
     /** Reads every row, and with no cache, which would only show what the store once had. */

@@ -33,6 +33,7 @@ import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -148,7 +149,12 @@ final class CommitLoader {
             noteEmptyFiles(sources);
         }
         boolean needsKeys = table.schema().keyed() && !firstImport;
-        parts.addAll(needsKeys ? fileParts.withKeys(sources) : fileParts.withoutKeys(sources));
+        CompletableFuture<List<ParquetSource>> placed = table.schema().partitioned() && !sources.isEmpty()
+                ? scheduler.fork(() -> fileParts.inPartitions(sources))
+                : CompletableFuture.completedFuture(sources);
+        List<OfferedPart> ofFiles = needsKeys ? fileParts.withKeys(sources) : fileParts.withoutKeys(sources);
+        Iterator<ParquetSource> inPartitions = scheduler.await(placed).iterator();
+        ofFiles.forEach(offer -> parts.add(offer.withData(inPartitions.next())));
         scheduler.await(stored);
         claims.forEach(scheduler::await);
         if (catalog != null) {

@@ -92,6 +92,10 @@ final class FileParts {
                 some -> node.scheduler().map(some, parallelism, file -> inspect(file.location())));
     }
 
+    List<ParquetSource> inPartitions(List<ParquetSource> sources) {
+        return new FilePartitions(node, table.schema()).addedTo(sources);
+    }
+
     List<OfferedPart> withoutKeys(List<ParquetSource> sources) {
         return sources.stream()
                 .map(source -> new OfferedPart(new Part(source, null, Map.of()), new Omissions()))

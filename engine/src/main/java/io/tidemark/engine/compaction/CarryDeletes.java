@@ -1,6 +1,7 @@
 package io.tidemark.engine.compaction;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.LoggedDeletes;
@@ -15,6 +16,9 @@ import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +28,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param read the inputs as they were read
  * @param now the same as they are now
+ * @param shares {@link Rewritten#rows}
  */
 @JsonTypeName("CarryDeaths")
 public record CarryDeletes(
-        List<Column> keyColumns, List<DataFile> read, List<DataFile> now, LoggedDeletes log, Output output)
+        List<Column> keyColumns,
+        List<DataFile> read,
+        List<DataFile> now,
+        LoggedDeletes log,
+        Output output,
+        @Since(6) @Nullable List<Slice> shares)
         implements StorageTask<CarryDeletes.Done>, WritingTask<CarryDeletes.Done> {
-    record Done(@Nullable VectorRef vector) {}
+    /** @param ofShares in place of the one vector, by place, those of the shares that have any deletes */
+    record Done(
+            @Nullable VectorRef vector, @Since(6) @Nullable Map<Integer, VectorRef> ofShares) {
+        Map<Integer, VectorRef> byOutput() {
+            return vector != null ? Map.of(0, vector) : Objects.requireNonNullElse(ofShares, Map.of());
+        }
+    }
 
     @Override
     public Done run(Storage node) {
@@ -44,17 +60,32 @@ public record CarryDeletes(
         }
         DeletionVector vector = carried.build();
         if (vector.size() == 0) {
-            return new Done(null);
+            return new Done(null, null);
         }
         VectorPack pack = new VectorPack(output.names(node, "vectors").get());
-        Slice slice = pack.add(vector);
+        Done done = shares == null
+                ? new Done(log.refer(pack.add(vector), vector), null)
+                : new Done(null, dealOut(vector, readers.vectors().readAll(shares, node.scheduler()), pack));
         pack.write(node.store());
-        return new Done(log.refer(slice, vector));
+        return done;
+    }
+
+    private Map<Integer, VectorRef> dealOut(DeletionVector ofAll, List<DeletionVector> rowsOfShares, VectorPack pack) {
+        Map<Integer, VectorRef> vectors = new TreeMap<>();
+        for (int i = 0; i < rowsOfShares.size(); i++) {
+            DeletionVector.Builder picked = new DeletionVector.Builder();
+            picked.addPicked(ofAll, rowsOfShares.get(i));
+            DeletionVector vector = picked.build();
+            if (vector.size() > 0) {
+                vectors.put(i, log.refer(pack.add(vector), vector));
+            }
+        }
+        return vectors;
     }
 
     @Override
     public Stream<Slice> outputsIn(Done done) {
-        return Stream.ofNullable(done.vector()).map(VectorRef::slice);
+        return done.byOutput().values().stream().map(VectorRef::slice);
     }
 
     @Override

@@ -15,7 +15,6 @@ import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.DataFile;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -26,27 +25,33 @@ public record CompactFiles(Schema schema, List<IndexSpec> indexes, List<DataFile
 
     @Override
     public Part run(NodeContext node) {
-        Optional<ParquetSource> written = new Compactor(node)
-                .rewrite(schema, files, output.names(node, "parquet").get());
+        return new Compactor(node)
+                .rewrite(schema, files, output.names(node, "parquet").get())
+                .map(written -> withEntries(node, written, indexes, output))
+                .orElseGet(() -> new Part(null, null, Map.of()));
+    }
+
+    static Part withEntries(NodeContext node, ParquetSource written, List<IndexSpec> indexes, Output output) {
+        // Each mostly waits for the store.
+        List<Shards> shards = node.scheduler()
+                .map(
+                        indexes,
+                        PARALLEL_INDEXES,
+                        index -> new IndexFiles(index, List.of(written), IndexFiles.Purpose.LATER_FILES, output)
+                                .run(node));
         Map<Long, List<Shard>> entries = new TreeMap<>();
-        if (written.isPresent()) {
-            // Each mostly waits for the store.
-            List<Shards> shards = node.scheduler()
-                    .map(
-                            indexes,
-                            PARALLEL_INDEXES,
-                            index -> new IndexFiles(
-                                            index, List.of(written.get()), IndexFiles.Purpose.LATER_FILES, output)
-                                    .run(node));
-            for (int i = 0; i < indexes.size(); i++) {
-                entries.put(indexes.get(i).id(), shards.get(i).list());
-            }
+        for (int i = 0; i < indexes.size(); i++) {
+            entries.put(indexes.get(i).id(), shards.get(i).list());
         }
-        return new Part(written.orElse(null), null, entries);
+        return new Part(written, null, entries);
     }
 
     @Override
     public Stream<Slice> outputsIn(Part written) {
+        return objectsOf(written);
+    }
+
+    static Stream<Slice> objectsOf(Part written) {
         return Stream.concat(
                 Stream.ofNullable(written.data()).map(file -> new Slice(file.location(), 0, file.size())),
                 written.entries().values().stream().flatMap(List::stream).map(Shard::slice));

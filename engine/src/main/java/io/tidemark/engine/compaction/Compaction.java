@@ -42,6 +42,9 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Compaction {
     private static final Duration WAIT_FOR_DELETIONS = Duration.ofSeconds(10);
 
+    /** Writers may bring new work for ever. */
+    private static final int MOST_PASSES = 8;
+
     private final Term term;
     private final UnreadableFiles unreadable;
     private final RoundGaps gaps;
@@ -56,6 +59,20 @@ public final class Compaction {
     }
 
     public void round(Effort effort) {
+        pass(effort);
+        // Sorting leaves new small files in each partition, and may leave some rows unsorted.
+        for (int passes = 1;
+                effort == Effort.REQUESTED && term.state().schema().partitioned() && passes < MOST_PASSES;
+                passes++) {
+            long endId = term.state().files().nextId();
+            pass(effort);
+            if (term.state().files().nextId() == endId) {
+                return;
+            }
+        }
+    }
+
+    private void pass(Effort effort) {
         long endId = term.state().files().nextId();
         for (long fromId = 0; fromId < endId; ) {
             Stretch stretch = effort == Effort.BACKGROUND
@@ -124,8 +141,7 @@ public final class Compaction {
             TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
             TaskGroup additions = new TaskGroup(Lane.UPKEEP, true);
             CompletableFuture<?>[] groups = choose(job.snapshot(), effort, stretch).stream()
-                    .map(inputs -> job.run(
-                                    new CompactFiles(table.schema(), table.indexes(), inputs, job.output()), tasks)
+                    .map(inputs -> rewrite(job, table, inputs, tasks)
                             .thenCompose(written ->
                                     term.scheduler().fork(() -> putInPlace(job, inputs, written, additions, effort))))
                     .toArray(CompletableFuture<?>[]::new);
@@ -134,12 +150,24 @@ public final class Compaction {
         }
     }
 
-    private Part putInPlace(Job job, List<DataFile> inputs, Part written, TaskGroup additions, Effort effort) {
+    private static CompletableFuture<Rewritten> rewrite(
+            Job job, TableSpec table, List<DataFile> inputs, TaskGroup tasks) {
+        return table.schema().partitioned() && Compactor.commonPartition(inputs) == null
+                ? job.run(new PartitionFiles(table.schema(), table.indexes(), inputs, job.output()), tasks)
+                : job.run(new CompactFiles(table.schema(), table.indexes(), inputs, job.output()), tasks)
+                        .thenApply(Rewritten::of);
+    }
+
+    private Rewritten putInPlace(
+            Job job, List<DataFile> inputs, Rewritten written, TaskGroup additions, Effort effort) {
         Map<String, String> units = term.timeUnits().get().notesFor(term.state(), inputs);
         if (!units.isEmpty()) {
             term.record(new TableAltered(null, units, List.of()));
         }
-        Part covered = job.await(withLaterIndexes(job, written, additions));
+        List<CompletableFuture<Part>> covering = written.parts().stream()
+                .map(part -> withLaterIndexes(job, part, additions))
+                .toList();
+        Rewritten covered = new Rewritten(covering.stream().map(job::await).toList(), written.rows());
         if (!outlastDeletions(inputs, effort)) {
             abandoned.incrementAndGet();
             return covered;
@@ -163,18 +191,10 @@ public final class Compaction {
     }
 
     /** Its own pin keeps the tail from letting go of the commits that come while the inputs' deletes are carried over. */
-    private boolean swap(Job job, List<DataFile> inputs, Part written, Effort effort) {
+    private boolean swap(Job job, List<DataFile> inputs, Rewritten written, Effort effort) {
         List<Long> ids = inputs.stream().map(DataFile::id).toList();
         if (!job.snapshot().schema().keyed() && lastDeletionIn(term.state(), ids) < job.pin()) {
-            return record(
-                    job,
-                    new Compacted(
-                            job.pin(),
-                            ids,
-                            inputs.getFirst().foldedThrough(),
-                            written.data(),
-                            written.entries(),
-                            null));
+            return record(job, Compacted.of(job.pin(), ids, inputs.getFirst().foldedThrough(), written.with(Map.of())));
         }
         try (Job holding = Job.pinned(term, Pin.Kind.COMPACT, effort.patience())) {
             TableState state = holding.snapshot();
@@ -187,26 +207,22 @@ public final class Compaction {
             if (!now.stream().allMatch(state.tail()::isLevelWithLog)) {
                 throw ErrorCode.REFUSED.error("An input of the compaction is no longer settled");
             }
-            VectorRef carried = written.data() == null
-                    ? null
-                    : job.await(job.run(
-                                    new CarryDeletes(
-                                            state.schema().keyColumns(),
-                                            inputs,
-                                            now,
-                                            LoggedDeletes.of(log, now),
-                                            job.output()),
-                                    new TaskGroup(Lane.QUICK)))
-                            .vector();
-            return record(
-                    job,
-                    new Compacted(
-                            job.pin(),
-                            ids,
-                            log.through(),
-                            written.data(),
-                            written.entries(),
-                            carried == null ? null : carried.withDeletedAt(lastDeletionIn(state, ids))));
+            Map<Integer, VectorRef> carried = new TreeMap<>(
+                    written.parts().isEmpty()
+                            ? Map.of()
+                            : job.await(job.run(
+                                            new CarryDeletes(
+                                                    state.schema().keyColumns(),
+                                                    inputs,
+                                                    now,
+                                                    LoggedDeletes.of(log, now),
+                                                    job.output(),
+                                                    written.rows()),
+                                            new TaskGroup(Lane.QUICK)))
+                                    .byOutput());
+            long lastDeletion = lastDeletionIn(state, ids);
+            carried.replaceAll((_, vector) -> vector.withDeletedAt(lastDeletion));
+            return record(job, Compacted.of(job.pin(), ids, log.through(), written.with(carried)));
         }
     }
 

@@ -3,6 +3,7 @@ package io.tidemark.engine.compaction;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
+import io.tidemark.format.schema.Partition;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileDeletes;
 import io.tidemark.timeline.state.FileQuery;
@@ -12,9 +13,11 @@ import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -57,9 +60,12 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
     }
 
     private FileQuery joinable() {
+        FileQuery wanted = state.schema().partitioned()
+                ? smallFiles(settings).or(FileQuery.without(FileTrait.IN_ONE_PARTITION))
+                : smallFiles(settings);
         return effort == Effort.REQUESTED
-                ? smallFiles(settings)
-                : FileQuery.with(FileTrait.NOT_IMPORTED).and(smallFiles(settings));
+                ? wanted
+                : FileQuery.with(FileTrait.NOT_IMPORTED).and(wanted);
     }
 
     /** Beside those that are due for erasure. */
@@ -71,24 +77,29 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
                                 && wasteful(file.deadRows(), file.rows())));
     }
 
-    /** Groups of files, each to become one. A background round looks at no more of them than fit the heap. */
+    /** Groups of files of one partition, each to become one, and groups of files that have none. A background round looks at no more of them than fit the heap. */
     List<List<DataFile>> choose(Stretch stretch, Predicate<DataFile> readable, Predicate<DataFile> misread, int slots) {
         FileQuery joinable = joinable();
         long most = effort == Effort.BACKGROUND ? state.filesPerStep() : Long.MAX_VALUE;
         Predicate<DataFile> ready = file -> state.tail().isLevelWithLog(file) && readable.test(file);
         Set<Long> due = dueForErasure(stretch, ready, most);
         Predicate<DataFile> erased = file -> due.contains(file.id());
-        Predicate<DataFile> worthItAlone = erased.or(misread).or(file -> movable(file) && wasteful(file));
+        Predicate<DataFile> worthItAlone =
+                erased.or(misread).or(file -> movable(file) && (wasteful(file) || unsorted(file)));
+        Predicate<DataFile> hasCompany = inCompany(stretch);
         Stream<DataFile> others = liveIn(stretch, candidates())
                 .filter(file -> file.vector() != null || joinable.test().test(file) || misread.test(file))
                 .filter(ready.and(erased.negate()))
-                .filter(worthItAlone.or(file -> movable(file) && small(file, settings)))
+                .filter(worthItAlone.or(file -> movable(file) && small(file, settings) && hasCompany.test(file)))
                 .limit(most);
         Map<Boolean, List<List<DataFile>>> byErasure = Stream.concat(
                         due.stream().map(id -> Objects.requireNonNull(state.file(id))), others)
                 .sorted(Comparator.comparingLong(DataFile::id))
-                .collect(Collectors.collectingAndThen(Collectors.toList(), chosen -> Groups.packed(chosen, this::cost)))
+                .collect(Collectors.groupingBy(
+                        file -> Optional.ofNullable(file.partition()), LinkedHashMap::new, Collectors.toList()))
+                .values()
                 .stream()
+                .flatMap(chosen -> Groups.packed(chosen, this::cost).stream())
                 .filter(group -> group.size() > 1 || worthItAlone.test(group.getFirst()))
                 .sorted(Comparator.comparingDouble(this::gainPerCost).reversed())
                 .collect(Collectors.groupingBy(group -> group.stream().anyMatch(erased)));
@@ -101,6 +112,20 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
         List<List<DataFile>> useful = within(byErasure.getOrDefault(false, List.of()), budget - kept);
         return Stream.concat(useful.stream(), within(erasures, budget - costOf(useful)).stream())
                 .toList();
+    }
+
+    /** Each partition may end in a small file for good, and those must not fill a round's share of the heap. */
+    private Predicate<DataFile> inCompany(Stretch stretch) {
+        if (!state.schema().partitioned()) {
+            return _ -> true;
+        }
+        Map<Optional<Partition>, Long> counts = liveIn(stretch, candidates().or(FileQuery.with(FileTrait.WITH_VECTOR)))
+                .collect(Collectors.groupingBy(file -> Optional.ofNullable(file.partition()), Collectors.counting()));
+        return file -> counts.getOrDefault(Optional.ofNullable(file.partition()), 0L) > 1;
+    }
+
+    private boolean unsorted(DataFile file) {
+        return state.schema().partitioned() && file.partition() == null;
     }
 
     /** Whether compaction will soon join it to others by itself. */
@@ -175,12 +200,12 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
         return deadRows * 4L >= rows;
     }
 
-    /** A scan saves a file's requests for each input but one, and a full file's worth of dead rows counts as one more. */
+    /** A scan saves a file's requests for each input but one, and a full file's worth of dead rows counts as one more, as does sorting rows into their partitions. */
     private double gainPerCost(List<DataFile> group) {
         double dead = group.stream()
                 .mapToDouble(file -> share(file, settings) * file.deadRows() / file.rows())
                 .sum();
-        return (group.size() - 1 + dead)
+        return (group.size() - (unsorted(group.getFirst()) ? 0 : 1) + dead)
                 / group.stream().mapToDouble(this::cost).sum();
     }
 

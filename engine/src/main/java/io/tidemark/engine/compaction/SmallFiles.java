@@ -1,10 +1,13 @@
 package io.tidemark.engine.compaction;
 
 import io.tidemark.engine.job.Term;
+import io.tidemark.format.schema.Partition;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Watches how many files wait to be joined. A large lookup opens each of them, and so does every build. */
@@ -44,7 +47,8 @@ public final class SmallFiles {
     /** Only settled files can be joined. Settling may be waiting for the very build whose slots a backlog takes. */
     public boolean isBacklog() {
         return count() >= BACKLOG
-                && of(term).filter(term.state().tail()::isLevelWithLog)
+                && waiting()
+                                .filter(term.state().tail()::isLevelWithLog)
                                 .limit(WORTH_A_ROUND)
                                 .count()
                         == WORTH_A_ROUND;
@@ -57,9 +61,15 @@ public final class SmallFiles {
 
     private long count() {
         long nextId = term.state().files().nextId();
-        long count = of(term).limit(BACKLOG).count();
+        long count = waiting().limit(BACKLOG).count();
         idsAtLastCount = nextId - count;
         return count;
+    }
+
+    /** One small file in a partition waits for nothing. */
+    private Stream<DataFile> waiting() {
+        Set<Partition> seen = new HashSet<>();
+        return of(term).filter(file -> !(file.partition() instanceof Partition partition && seen.add(partition)));
     }
 
     /** The newest first. */

@@ -6,7 +6,6 @@ import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.lookup.Condition;
-import io.tidemark.engine.lookup.KeyRanges;
 import io.tidemark.engine.lookup.MatchFinder;
 import io.tidemark.engine.lookup.Matches;
 import io.tidemark.engine.lookup.Probe;
@@ -15,16 +14,24 @@ import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
-import io.tidemark.format.run.IndexTerms;
+import io.tidemark.format.partition.FieldTransform;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.RowCondition;
 import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Rules files out of a deletion's search, by an index or by their paths. */
+/** Rules files out of a deletion's search, by an index, by their partitions or by their paths. */
 final class Candidates implements TableSource, ReadWorkers {
 
     /** Beyond that the server keeps a run's other files, and the workers search them. */
@@ -34,34 +41,48 @@ final class Candidates implements TableSource, ReadWorkers {
     private final Job job;
     private final TableState state;
     private final Deletion deletion;
-    private final KeyRanges ranges;
+    private final Function<DataFile, Optional<Boolean>> unread;
     private final TableReader reader;
 
-    Candidates(Term term, Job job, TableState state, Deletion deletion) {
+    Candidates(Term term, Job job, TableState state, Deletion deletion, @Nullable List<FieldTransform> partitionBy) {
         this.term = term;
         this.job = job;
         this.state = state;
         this.deletion = deletion;
-        this.ranges = new KeyRanges(deletion.condition().keyRanges());
+        this.unread = FindMatches.withNoRead(deletion.condition(), partitionBy);
         this.reader = new TableReader(term.node(), this);
     }
 
     /** The ids of the files that have yet to be searched, in order. */
     Stream<Long> below(long endId) {
-        IndexTerms terms = deletion.condition().keys().terms();
-        return probe().flatMap(probe -> find(probe, endId))
-                .map(indexed -> indexed.entries().keySet().stream())
-                .orElseGet(() -> state.retainedFiles(deletion.searchedBelow(), endId)
-                        .filter(file -> !file.removed()
-                                && FindMatches.byPath(file, terms, ranges).orElse(true))
-                        .map(DataFile::id));
+        if (!deletion.isByPartitionOf(state.schema())) {
+            return byIndex(id -> deletion.searchedBelow() <= id && id < endId)
+                    .orElseGet(() -> notRuledOut(endId).map(DataFile::id));
+        }
+        // An index would be asked for every row of the partitions that go whole.
+        Map<Boolean, Set<Long>> byWhole = notRuledOut(endId)
+                .collect(Collectors.partitioningBy(
+                        file -> unread.apply(file).isPresent(), Collectors.mapping(DataFile::id, Collectors.toSet())));
+        Set<Long> open = Objects.requireNonNull(byWhole.get(false));
+        return Stream.concat(
+                        Objects.requireNonNull(byWhole.get(true)).stream(),
+                        byIndex(open::contains).orElseGet(open::stream))
+                .sorted();
+    }
+
+    private Stream<DataFile> notRuledOut(long endId) {
+        return state.retainedFiles(deletion.searchedBelow(), endId)
+                .filter(file -> !file.removed() && unread.apply(file).orElse(true));
+    }
+
+    private Optional<Stream<Long>> byIndex(LongPredicate among) {
+        return probe().flatMap(probe -> find(probe, among)).map(indexed -> indexed.entries().keySet().stream());
     }
 
     /** Empty if the index leaves too many files to list. */
-    private Optional<Matches> find(Probe probe, long endId) {
+    private Optional<Matches> find(Probe probe, LongPredicate among) {
         try {
-            return Optional.of(new MatchFinder(reader)
-                    .find(state, state.instant(), probe, id -> deletion.searchedBelow() <= id && id < endId, LIMITS));
+            return Optional.of(new MatchFinder(reader).find(state, state.instant(), probe, among, LIMITS));
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.TOO_LARGE) {
                 throw e;

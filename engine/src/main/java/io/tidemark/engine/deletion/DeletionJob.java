@@ -10,6 +10,8 @@ import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
+import io.tidemark.format.partition.FieldTransform;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.change.DeletionAdvanced;
 import io.tidemark.timeline.change.RowsDeleted;
@@ -28,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes one deletion from its recorded progress to its end. */
 record DeletionJob(Term term, Folding folding, Job job) {
@@ -71,9 +74,14 @@ record DeletionJob(Term term, Folding folding, Job job) {
         term.timeUnits()
                 .get()
                 .checkRead(state, state.instant(), deletion.condition().keys().terms().sources().stream());
-        Candidates candidates = new Candidates(term, job, state, deletion);
+        Candidates candidates = new Candidates(term, job, state, deletion, partitionBy(deletion));
         state.inSteps(candidates.below(pin().fileIds()))
                 .forEach(step -> search(deletion, new ArrayDeque<>(inTasks(state, step))));
+    }
+
+    private @Nullable List<FieldTransform> partitionBy(Deletion deletion) {
+        Schema schema = term.state().schema();
+        return deletion.isByPartitionOf(schema) ? FieldTransform.allOf(schema) : null;
     }
 
     private void search(Deletion deletion, Deque<List<DataFile>> left) {
@@ -84,8 +92,8 @@ record DeletionJob(Term term, Folding folding, Job job) {
                             left.size(),
                             TASKS_PER_SLOT * Math.max(1, term.board().slots())))
                     .toList();
-            List<Deletion.Found> found =
-                    runAll(wave, files -> new FindMatches(deletion.condition(), files, job.output()));
+            List<Deletion.Found> found = runAll(
+                    wave, files -> new FindMatches(deletion.condition(), files, job.output(), partitionBy(deletion)));
             requireRoomFor(Stream.concat(deletion().found().stream(), found.stream()));
             term.record(new DeletionAdvanced(
                     job.pin(),

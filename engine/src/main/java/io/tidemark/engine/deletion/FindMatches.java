@@ -3,9 +3,11 @@ package io.tidemark.engine.deletion;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ReadRoom;
+import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.lookup.KeyRanges;
+import io.tidemark.engine.lookup.PartitionFilter;
 import io.tidemark.engine.lookup.UnreadableValues;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.StorageTask;
@@ -16,6 +18,7 @@ import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.parquet.ParquetReader;
 import io.tidemark.format.parquet.read.KeyScan;
+import io.tidemark.format.partition.FieldTransform;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Values;
@@ -31,13 +34,22 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Finds the rows of some files that meet a condition, dead or alive. */
+/** Finds the rows of some files that meet a condition, dead or alive.
+ *
+ * @param partitionBy the table's, if the condition is on one of its columns
+ */
 @JsonIgnoreProperties("enclosed")
-public record FindMatches(RowCondition condition, List<DataFile> files, Output output)
+public record FindMatches(
+        RowCondition condition,
+        List<DataFile> files,
+        Output output,
+        @Since(6) @Nullable List<FieldTransform> partitionBy)
         implements StorageTask<Deletion.Found>, WritingTask<Deletion.Found> {
 
     private static final int PARALLEL_FILES = 8;
@@ -45,8 +57,9 @@ public record FindMatches(RowCondition condition, List<DataFile> files, Output o
     @Override
     public Deletion.Found run(Storage node) {
         KeyRanges ranges = new KeyRanges(condition.keyRanges());
+        Function<DataFile, Optional<Boolean>> unread = withNoRead(condition, partitionBy);
         Iterator<RoaringBitmap> matches = node.scheduler()
-                .map(files, PARALLEL_FILES, file -> matchesIn(node, file, ranges))
+                .map(files, PARALLEL_FILES, file -> matchesIn(node, file, unread.apply(file), ranges))
                 .iterator();
         VectorPack pack = new VectorPack(output.names(node, "vectors").get());
         Deletion.Found found = new Deletion.Found(new ArrayList<>(), new TreeMap<>());
@@ -64,8 +77,20 @@ public record FindMatches(RowCondition condition, List<DataFile> files, Output o
         return found;
     }
 
-    /** Whether all the file's rows match or none does, if its path gives their value. */
-    static Optional<Boolean> byPath(DataFile file, IndexTerms terms, KeyRanges ranges) {
+    /** Whether all of a file's rows match or none does, if its partition or its path tells. */
+    static Function<DataFile, Optional<Boolean>> withNoRead(
+            RowCondition condition, @Nullable List<FieldTransform> partitionBy) {
+        IndexTerms terms = condition.keys().terms();
+        KeyRanges ranges = new KeyRanges(condition.keyRanges());
+        if (partitionBy == null) {
+            return file -> byPath(file, terms, ranges);
+        }
+        PartitionFilter partitions =
+                new PartitionFilter(partitionBy, terms.sources().getFirst().id(), ranges);
+        return file -> partitions.of(file).or(() -> byPath(file, terms, ranges));
+    }
+
+    private static Optional<Boolean> byPath(DataFile file, IndexTerms terms, KeyRanges ranges) {
         return terms.leadingColumns().stream()
                 .findFirst()
                 .flatMap(column -> Optional.ofNullable(
@@ -74,7 +99,7 @@ public record FindMatches(RowCondition condition, List<DataFile> files, Output o
                         .map(key -> ranges.contains(key, 0, key.length)));
     }
 
-    /** As {@link #byPath}. Other writers' statistics have been false, and bounds say nothing of null. */
+    /** As {@link #withNoRead}. Other writers' statistics have been false, and bounds say nothing of null. */
     private static Optional<Boolean> byOwnBounds(Storage node, DataFile file, IndexTerms terms, KeyRanges ranges) {
         byte[] nullKey = terms.encoder().isNull().from();
         if (file.source().outsideStore()
@@ -94,10 +119,10 @@ public record FindMatches(RowCondition condition, List<DataFile> files, Output o
         return enclosed ? Optional.of(true) : Optional.empty();
     }
 
-    private RoaringBitmap matchesIn(Storage node, DataFile file, KeyRanges ranges) {
+    private RoaringBitmap matchesIn(Storage node, DataFile file, Optional<Boolean> known, KeyRanges ranges) {
         node.scheduler().giveWay();
         IndexTerms terms = condition.keys().terms();
-        Optional<Boolean> all = byPath(file, terms, ranges).or(() -> byOwnBounds(node, file, terms, ranges));
+        Optional<Boolean> all = known.or(() -> byOwnBounds(node, file, terms, ranges));
         if (all.isPresent()) {
             return RoaringBitmap.bitmapOfRange(0, all.get() ? file.rows() : 0);
         }

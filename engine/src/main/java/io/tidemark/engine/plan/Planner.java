@@ -6,9 +6,12 @@ import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.KeyRanges;
 import io.tidemark.engine.lookup.MatchFinder;
 import io.tidemark.engine.lookup.Matches;
+import io.tidemark.engine.lookup.PartitionFilter;
 import io.tidemark.engine.lookup.Probe;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.partition.FieldTransform;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Values;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
@@ -30,7 +33,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans a filter at one instant of an own or a followed table: by the values in paths, then by statistics, then through the
+ * Plans a filter at one instant of an own or a followed table: by partitions and the values in paths, then by statistics, then through the
  * ready indexes.
  */
 public final class Planner {
@@ -153,7 +156,8 @@ public final class Planner {
         List<Filter.Comparison> conditions = Filter.comparisonsAmong(terms);
         List<Map.Entry<Index, IndexProbe>> probes = probes(conditions);
         Selection few = among == null ? byRecordKey(probes) : null;
-        Selection selection = byStatistics(conditions, probes, byPath(conditions, few == null ? among : few));
+        Selection selection = byStatistics(
+                conditions, probes, byPath(conditions, byPartition(conditions, few == null ? among : few)));
         for (Map.Entry<Index, IndexProbe> probe : probes.subList(few == null ? 0 : 1, probes.size())) {
             if (!isNarrow(selection)) {
                 selection = byIndex(new Probe(probe.getKey(), probe.getValue().condition()), selection);
@@ -241,6 +245,26 @@ public final class Planner {
             }
         }
         return selection;
+    }
+
+    private @Nullable Selection byPartition(List<Filter.Comparison> conditions, @Nullable Selection among) {
+        Schema schema = state.schema();
+        List<PartitionFilter> filters = conditions.stream()
+                .filter(condition -> condition.term().plain()
+                        && schema.partitionedBy(condition.field().id())
+                        && !(condition.condition() instanceof Condition.Contains))
+                .map(condition -> new PartitionFilter(
+                        FieldTransform.allOf(schema), condition.field().id(), condition.ranges()))
+                .toList();
+        if (filters.isEmpty()) {
+            return among;
+        }
+        Set<Long> admitted = filesOf(among)
+                .filter(file ->
+                        filters.stream().allMatch(filter -> filter.of(file).orElse(true)))
+                .map(DataFile::id)
+                .collect(Collectors.toCollection(TreeSet::new));
+        return both(among, Selection.ofFiles(admitted));
     }
 
     /** Leaves out the files whose path holds a value that the filter rules out. */

@@ -14,6 +14,7 @@ import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,9 +35,10 @@ public record LostOutputs(Term term) {
         TableState state = term.confirmedState();
         new TreeMap<>(SoundInputs.byCompaction(state))
                 .forEach((instant, inputs) -> state.files().addedAt(instant).stream()
-                        .map(DataFile::source)
-                        .filter(output -> store.health().standingOf(output.location()) == Standing.RETIRED
-                                && store.stat(output.location()).isEmpty())
+                        .filter(output ->
+                                store.health().standingOf(output.source().location()) == Standing.RETIRED
+                                        && store.stat(output.source().location())
+                                                .isEmpty())
                         .forEach(output -> remake(output, state, state.filesOf(inputs))));
     }
 
@@ -49,17 +51,21 @@ public record LostOutputs(Term term) {
                 .mapToInt(event -> event.detail().split(", ", -1).length)
                 .sum();
         return IntStream.rangeClosed(0, Math.min(mostAdded, columns - 1))
-                .mapToObj(added -> new Schema(now.columns().subList(0, columns - added), now.key(), now.reservedIds()));
+                .mapToObj(added -> now.withColumns(now.columns().subList(0, columns - added)));
     }
 
-    private void remake(ParquetSource output, TableState state, List<DataFile> inputs) {
+    private void remake(DataFile lost, TableState state, List<DataFile> inputs) {
+        ParquetSource output = lost.source();
+        long survivors =
+                Objects.requireNonNull(state.history().get(lost.addedAt())).rows();
         try {
             if (HeapGate.during(
                     term.scheduler(),
                     Math.min(2 * output.size(), ParquetWriter.GROUP_BYTES),
                     output.location(),
                     () -> recentSchemas(state)
-                            .anyMatch(schema -> new Compactor(term.node()).rewriteAs(output, schema, inputs)))) {
+                            .anyMatch(
+                                    schema -> new Compactor(term.node()).rewriteAs(lost, survivors, schema, inputs)))) {
                 LOG.warn("{} was lost, and has been written again from its inputs", output.location());
             }
         } catch (TidemarkException e) {

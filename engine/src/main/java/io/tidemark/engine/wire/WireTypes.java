@@ -35,6 +35,7 @@ import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.commit.SurveyFooters;
 import io.tidemark.engine.compaction.CarryDeletes;
 import io.tidemark.engine.compaction.CompactFiles;
+import io.tidemark.engine.compaction.PartitionFiles;
 import io.tidemark.engine.deletion.FindMatches;
 import io.tidemark.engine.deletion.KillMatches;
 import io.tidemark.engine.folding.FoldDeletes;
@@ -86,6 +87,7 @@ public final class WireTypes implements Smile.Subtypes {
             KillMatches.class,
             CarryDeletes.class,
             CompactFiles.class,
+            PartitionFiles.class,
             ExamineFiles.class,
             FindSuperseded.class,
             ReadLiveness.class,

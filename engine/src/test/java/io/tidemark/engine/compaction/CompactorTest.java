@@ -9,6 +9,7 @@ import io.tidemark.engine.Storage;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.partition.PartitionBy;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
@@ -40,16 +41,37 @@ class CompactorTest {
             Compactor compactor = new Compactor(storage);
             List<DataFile> inputs = List.of(input(0), input(1));
 
-            assertThat(compactor.rewriteAs(OF_AN_EARLIER_RELEASE, SCHEMA, inputs.reversed()))
+            assertThat(compactor.rewriteAs(output(OF_AN_EARLIER_RELEASE, 0), 200, SCHEMA, inputs.reversed()))
                     .isFalse();
             assertThat(store.stat(OF_AN_EARLIER_RELEASE.location())).isEmpty();
 
-            assertThat(compactor.rewriteAs(OF_AN_EARLIER_RELEASE, SCHEMA, inputs))
+            assertThat(compactor.rewriteAs(output(OF_AN_EARLIER_RELEASE, 0), 200, SCHEMA, inputs))
                     .isTrue();
             assertThat(storage.parquet().openForCopy(OF_AN_EARLIER_RELEASE).rowsSkipping(SCHEMA.columns(), _ -> false))
                     .toIterable()
                     .hasSize(200);
         }
+    }
+
+    @Test
+    void oneOfSeveralOutputsIsWrittenAgainAlone() {
+        try (SystemScheduler scheduler = new SystemScheduler()) {
+            Compactor compactor = new Compactor(new Parts(scheduler, store, new ReadCache(scheduler, 0)));
+            Schema byTag = PartitionBy.parse(SCHEMA, List.of("tag"));
+            List<DataFile> inputs = List.of(input(0), input(1));
+            List<Compactor.Share> shares = compactor.partition(byTag, inputs, scheduler::uniqueName);
+            assertThat(shares).hasSize(7);
+            ParquetSource lost = shares.get(3).file();
+            byte[] bytes = store.get(lost.location());
+            store.delete(List.of(lost.location()));
+
+            assertThat(compactor.rewriteAs(output(lost, 3), 200, byTag, inputs)).isTrue();
+            assertThat(store.get(lost.location())).isEqualTo(bytes);
+        }
+    }
+
+    private static DataFile output(ParquetSource file, int part) {
+        return new DataFile(9, file, 9, part, DataFile.NOT_REMOVED, 0, null);
     }
 
     private DataFile input(int file) {

@@ -56,7 +56,8 @@ class FindMatchesTest {
             assertThat(new FindMatches(
                                     isNull,
                                     List.of(file),
-                                    new Output(table.paths().workPrefix(1)))
+                                    new Output(table.paths().workPrefix(1)),
+                                    null)
                             .run(node)
                             .whole())
                     .containsExactly(7L);

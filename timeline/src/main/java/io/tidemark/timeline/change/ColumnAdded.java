@@ -47,7 +47,8 @@ public record ColumnAdded(Schema schema) implements Change {
     @Override
     public void apply(Draft draft) {
         draft.header = notingEarlierColumns(draft.header)
-                .withSchema(schema.withLatestBy(draft.header.schema().latestBy()));
+                .withSchema(schema.withLatestBy(draft.header.schema().latestBy())
+                        .withPartitionBy(draft.header.schema().partitionFields()));
         if (schema.keyed() && draft.header.level() >= LEVEL_THAT_NOTES_FILES) {
             draft.header = draft.header.noting(
                     HeaderNote.FIRST_FILES_OF_COLUMNS,

@@ -1,5 +1,6 @@
 package io.tidemark.timeline.change;
 
+import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.Event;
@@ -28,8 +29,15 @@ public record RowsDeleted(long pin, long vectorPin, long stamp, Map<Long, Vector
     private static final int MOST_VECTORS_OF_A_SMALL_RECORD = 1000;
 
     /** Iceberg's incremental readers would pass over the operation "delete" in silence. */
-    private static final SnapshotTerms TERMS = new SnapshotTerms(
-            0, new TreeMap<>(Map.of("operation", "overwrite", "added-data-files", "0", "added-records", "0")), null);
+    private static final SnapshotTerms TERMS = termsOf("overwrite");
+
+    /** Dropping old partitions is routine, and must not stop the streams that have chosen to skip deletes. */
+    private static final SnapshotTerms TERMS_BY_PARTITION = termsOf("delete");
+
+    private static SnapshotTerms termsOf(String operation) {
+        return new SnapshotTerms(
+                0, new TreeMap<>(Map.of("operation", operation, "added-data-files", "0", "added-records", "0")), null);
+    }
 
     @Override
     public boolean large() {
@@ -68,7 +76,8 @@ public record RowsDeleted(long pin, long vectorPin, long stamp, Map<Long, Vector
         draft.pins = draft.pins.minus(pin);
         draft.ledger = draft.ledger.plus(deletion.claim(), draft.instant);
         if (!whole.isEmpty() || !vectors.isEmpty()) {
-            draft.noteWrite(TERMS);
+            Schema schema = draft.header.schema();
+            draft.noteWrite(!schema.keyed() && deletion.isByPartitionOf(schema) ? TERMS_BY_PARTITION : TERMS);
             if (draft.header.level() >= Cleaned.LISTS_LEVEL) {
                 draft.header = draft.header.noting(HeaderNote.LAST_DELETION, draft.instant);
             }

@@ -3,6 +3,7 @@ package io.tidemark.timeline.state;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.schema.Partition;
 import io.tidemark.format.tail.PartKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,11 @@ public record DataFile(
     /** Whether an import brought it, so that it stays in place until its owner asks otherwise. */
     public boolean imported() {
         return source.outsideStore() && !registered;
+    }
+
+    /** Null if its table has no partitions, or if its rows may be in several. */
+    public @Nullable Partition partition() {
+        return source.binding().partition();
     }
 
     public int deadRows() {

@@ -1,6 +1,8 @@
 package io.tidemark.timeline.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.format.run.IndexTerms;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.store.Slice;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +67,12 @@ public record Deletion(
                 below,
                 Stream.concat(found.stream(), more.stream()).toList(),
                 author);
+    }
+
+    /** Whether its condition is on a column that the table is partitioned by. */
+    public boolean isByPartitionOf(Schema schema) {
+        IndexTerms terms = condition.keys().terms();
+        return terms.plain() && schema.partitionedBy(terms.sources().getFirst().id());
     }
 
     public Deletion by(@Nullable String name) {

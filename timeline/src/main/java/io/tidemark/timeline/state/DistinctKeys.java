@@ -26,7 +26,9 @@ public final class DistinctKeys {
     public static TableHeader headerForEngines(TableState state) {
         Schema schema = state.schema();
         return areInDoubt(state) || wereInDoubt(state)
-                ? state.header().withSchema(new Schema(schema.columns(), List.of(), schema.reservedIds()))
+                ? state.header()
+                        .withSchema(new Schema(schema.columns(), List.of(), schema.reservedIds())
+                                .withPartitionBy(schema.partitionFields()))
                 : state.header();
     }
 

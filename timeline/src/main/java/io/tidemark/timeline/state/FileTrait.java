@@ -3,7 +3,7 @@ package io.tidemark.timeline.state;
 import io.tidemark.store.Locations;
 import java.util.function.Predicate;
 
-/** What a {@link FileSet} can select files by. Pages store them by their order, so a new one needs a new form of page. */
+/** What a {@link FileSet} can select files by. Pages store them by their order, so a new one needs a new form of page, unless no earlier file has it. */
 public enum FileTrait {
     REMOVED(DataFile::removed),
     WITH_VECTOR(file -> file.vector() != null),
@@ -23,7 +23,8 @@ public enum FileTrait {
             file.source().location().contains("=") || file.source().location().contains("%3")),
     OF_FIRST_REVISION(
             file -> file.source().etag() != null && file.source().binding().revision() == 0),
-    UNCHECKED(file -> file.source().binding().unchecked());
+    UNCHECKED(file -> file.source().binding().unchecked()),
+    IN_ONE_PARTITION(file -> file.partition() != null);
 
     private final Predicate<DataFile> test;
 
