@@ -4,11 +4,14 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.engine.columns.PathColumns;
+import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Partition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Values;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,18 +28,23 @@ import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.types.Conversions;
 
 /**
- * A table's schema and files in Iceberg's terms. Tables are not partitioned, but an imported file may keep some
+ * A table's schema and files in Iceberg's terms. Spec 0 has no fields, and serves the files with no partition. A table with {@code partition_by} has an {@link OwnSpec} too. An imported file may keep some
  * columns in its path. Iceberg can only say that with identity partitions, so each such set of columns has a spec.
  */
 public final class IcebergView {
     private final Schema schema;
     private final org.apache.iceberg.Schema icebergSchema;
-    private final Map<Set<Integer>, PartitionSpec> specsByColumns = new LinkedHashMap<>();
+    private final List<PartitionSpec> specs = new ArrayList<>();
+    private final Map<Set<Integer>, PartitionSpec> specsByColumns = new HashMap<>();
 
     public IcebergView(Schema schema, Map<String, String> properties) {
         this.schema = schema;
         this.icebergSchema = IcebergSchemas.toIceberg(schema, properties);
-        specsByColumns.put(Set.of(), PartitionSpec.builderFor(icebergSchema).build());
+        specs.add(PartitionSpec.builderFor(icebergSchema).build());
+        specsByColumns.put(Set.of(), specs.getFirst());
+        if (schema.partitioned()) {
+            specs.add(OwnSpec.of(schema, icebergSchema));
+        }
         PathColumns.of(properties).forEach(this::addSpec);
     }
 
@@ -48,9 +56,18 @@ public final class IcebergView {
         return icebergSchema;
     }
 
-    /** In order of id. The first is unpartitioned, and is the one that writers use. */
+    /** In order of id. */
     public List<PartitionSpec> specs() {
-        return List.copyOf(specsByColumns.values());
+        return List.copyOf(specs);
+    }
+
+    /** The one that writers use. */
+    public PartitionSpec defaultSpec() {
+        return specs.get(schema.partitioned() ? OwnSpec.ID : 0);
+    }
+
+    public boolean isOwnSpec(int id) {
+        return schema.partitioned() && id == OwnSpec.ID;
     }
 
     /** Whether some file keeps the column in its path. */
@@ -59,7 +76,16 @@ public final class IcebergView {
     }
 
     public PartitionSpec spec(int id) {
-        return specs().get(id);
+        return specs.get(id);
+    }
+
+    /** Values in its path come before its partition, since a reader would otherwise lack them. */
+    public org.apache.iceberg.DataFile dataFile(String path, long size, long rows, Binding binding) {
+        return binding.constants().isEmpty()
+                        && binding.partition() instanceof Partition partition
+                        && !partition.equals(Partition.OTHER)
+                ? dataFile(path, size, rows, defaultSpec(), OwnSpec.valuesOf(partition, schema, defaultSpec()))
+                : dataFile(path, size, rows, binding.constants());
     }
 
     public org.apache.iceberg.DataFile dataFile(String path, long size, long rows, Map<Integer, String> constants) {
@@ -70,6 +96,11 @@ public final class IcebergView {
             String text = Objects.requireNonNull(constants.get(column.id()));
             partition.set(i, IcebergSchemas.toInternal(Values.parse(column.type(), text)));
         }
+        return dataFile(path, size, rows, spec, partition);
+    }
+
+    private static org.apache.iceberg.DataFile dataFile(
+            String path, long size, long rows, PartitionSpec spec, PartitionData partition) {
         return DataFiles.builder(spec)
                 .withPath(path)
                 .withFormat(FileFormat.PARQUET)
@@ -98,15 +129,16 @@ public final class IcebergView {
 
     private void addSpec(List<Integer> columnIds) {
         // A partition field has the same id in every spec.
-        ObjectNode json = JsonNodeFactory.instance.objectNode().put("spec-id", specsByColumns.size());
+        ObjectNode json = JsonNodeFactory.instance.objectNode().put("spec-id", specs.size());
         ArrayNode fields = json.putArray("fields");
         for (int id : columnIds) {
             fields.addObject()
                     .put("name", schema.column(id).name())
                     .put("transform", "identity")
                     .put("source-id", id)
-                    .put("field-id", 1000 + schema.columns().indexOf(schema.column(id)));
+                    .put("field-id", OwnSpec.idOfIdentity(schema, id));
         }
-        specsByColumns.put(Set.copyOf(columnIds), PartitionSpecParser.fromJson(icebergSchema, json));
+        specs.add(PartitionSpecParser.fromJson(icebergSchema, json));
+        specsByColumns.put(Set.copyOf(columnIds), specs.getLast());
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.ContentFile;
@@ -27,14 +28,17 @@ import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileAppender;
+import org.apache.iceberg.types.Comparators;
+import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types.NestedField;
 
 /**
  * The content of one manifest: data files or delete files, of one partition spec.
  *
  * @param added whether the snapshot added these files, which incremental readers go by
+ * @param summarized its list gives the bounds of its partitions. Values in paths go without, since they may be of types that readers misjudge.
  */
-public record Manifest(PartitionSpec spec, long snapshotId, boolean added, List<Entry> entries) {
+public record Manifest(PartitionSpec spec, long snapshotId, boolean added, List<Entry> entries, boolean summarized) {
     public static final int FORMAT_VERSION = 2;
 
     // Iceberg's own writer of manifest lists is not public.
@@ -57,6 +61,10 @@ public record Manifest(PartitionSpec spec, long snapshotId, boolean added, List<
                     Stream.of(ManifestFile.PARTITION_SUMMARIES, ManifestFile.KEY_METADATA))
             .toList());
 
+    public Manifest(PartitionSpec spec, long snapshotId, boolean added, List<Entry> entries) {
+        this(spec, snapshotId, added, entries, false);
+    }
+
     /** A position delete applies at its data file's own sequence number, so both take the instant that added that. */
     public record Entry(ContentFile<?> file, long sequenceNumber) {}
 
@@ -71,7 +79,12 @@ public record Manifest(PartitionSpec spec, long snapshotId, boolean added, List<
                     .add(entry);
         }
         return groups.values().stream()
-                .map(group -> new Manifest(view.spec(group.getFirst().file.specId()), snapshotId, added, group))
+                .map(group -> new Manifest(
+                        view.spec(group.getFirst().file.specId()),
+                        snapshotId,
+                        added,
+                        group,
+                        view.isOwnSpec(group.getFirst().file.specId())))
                 .toList();
     }
 
@@ -140,11 +153,33 @@ public record Manifest(PartitionSpec spec, long snapshotId, boolean added, List<
         row.setField(ManifestFile.ADDED_ROWS_COUNT.name(), added ? rows : 0L);
         row.setField(ManifestFile.EXISTING_ROWS_COUNT.name(), added ? 0L : rows);
         row.setField(ManifestFile.DELETED_ROWS_COUNT.name(), 0L);
-        if (spec.fields().isEmpty()) {
-            // Spark's table of manifests fails on null.
-            row.setField(ManifestFile.PARTITION_SUMMARIES.name(), List.of());
+        if (spec.fields().isEmpty() || summarized) { // Spark's table of manifests fails on null.
+            row.setField(
+                    ManifestFile.PARTITION_SUMMARIES.name(),
+                    IntStream.range(0, spec.fields().size())
+                            .mapToObj(this::summaryOf)
+                            .toList());
         }
         return new Stored(row);
+    }
+
+    /** By this a reader passes over the manifests that have none of the partitions which it wants. */
+    private StructLike summaryOf(int field) {
+        org.apache.iceberg.types.Type type =
+                spec.partitionType().fields().get(field).type();
+        List<Object> values = entries.stream()
+                .map(entry -> entry.file.partition().get(field, Object.class))
+                .filter(Objects::nonNull)
+                .sorted(Comparators.forType(type.asPrimitiveType()))
+                .toList();
+        GenericRecord summary = GenericRecord.create(ManifestFile.PARTITION_SUMMARY_TYPE);
+        summary.setField("contains_null", values.size() < entries.size());
+        summary.setField("contains_nan", false);
+        if (!values.isEmpty()) {
+            summary.setField("lower_bound", Conversions.toByteBuffer(type, values.getFirst()));
+            summary.setField("upper_bound", Conversions.toByteBuffer(type, values.getLast()));
+        }
+        return summary;
     }
 
     /** Polars fails on a filter if they are absent. */

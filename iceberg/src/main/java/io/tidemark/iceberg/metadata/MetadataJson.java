@@ -80,7 +80,7 @@ public final class MetadataJson {
         json.put("last-column-id", view.schema().lastColumnId());
         json.put("current-schema-id", view.icebergSchema().schemaId());
         json.putArray("schemas").add(Json.parse(SchemaParser.toJson(view.icebergSchema())));
-        json.put("default-spec-id", 0);
+        json.put("default-spec-id", view.defaultSpec().specId());
         ArrayNode specs = json.putArray("partition-specs");
         view.specs().forEach(spec -> specs.add(Json.parse(PartitionSpecParser.toJson(spec))));
         json.put(

@@ -22,6 +22,9 @@ public final class ServedProperties {
     /** At creation: the column whose greatest value decides which of a key's rows is live. */
     public static final String LATEST_BY = "tidemark.latest-by";
 
+    /** At creation: the partition fields with commas between them, for an import. Clients give a partition spec. */
+    public static final String PARTITION_BY = "tidemark.partition-by";
+
     /** At creation: how long request ids are remembered, and deletes keep older rows out. */
     public static final String REQUEST_SECONDS = "tidemark.request-seconds";
 

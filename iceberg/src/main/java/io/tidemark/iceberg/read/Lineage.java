@@ -39,6 +39,9 @@ final class Lineage {
     /** Tells the id of an overwrite's mark, or of a compaction's resting place, from that of its barrier. */
     private static final long MARK_BIT = 1L << 61;
 
+    /** A deletion of partitions has both a mark and a resting place. */
+    private static final long RESTING_BIT = 1L << 60;
+
     private final TableState state;
     private final MetadataFolder folder;
     private final boolean barriers;
@@ -83,13 +86,16 @@ final class Lineage {
             addBarrierBefore(snapshot, parentMillis, UNLISTED);
         }
         long millis = times.next(snapshot);
-        if (restingPlaces && snapshot.compaction()) {
+        boolean deletes = DataOperations.DELETE.equals(summary.get(OPERATION));
+        if (restingPlaces && (snapshot.compaction() || deletes)) {
             addRestingPlaceBefore(snapshot, millis, manifestList);
         }
-        if (barriers && DataOperations.OVERWRITE.equals(summary.get(OPERATION)) && snapshot.parentId() != 0) {
+        if (barriers
+                && (deletes || DataOperations.OVERWRITE.equals(summary.get(OPERATION)))
+                && snapshot.parentId() != 0) {
             // Its manifests do not name the files that it removed, and a changelog from a time begins after its
             // barrier.
-            addMark(snapshot, millis);
+            addMark(snapshot, millis, deletes ? DataOperations.DELETE : DataOperations.OVERWRITE);
         }
         Long parent = chain.isEmpty() && afterGap ? Long.valueOf(parentIdOf(snapshot)) : lastId();
         chain.add(new Listed(
@@ -146,26 +152,26 @@ final class Lineage {
     /** Some readers look for an overwrite between their place and the current snapshot, and then read the whole table. */
     private void markLastOverwrite(Snapshot upsert, long timeMillis) {
         if (upsert.instant() == state.snapshots().lastEntry().getValue().lastWrite()) {
-            addMark(upsert, timeMillis);
+            addMark(upsert, timeMillis, DataOperations.OVERWRITE);
         }
     }
 
     /** Readers of appends pass over it, and a changelog fails on it. */
-    private void addMark(Snapshot overwrite, long timeMillis) {
+    private void addMark(Snapshot overwrite, long timeMillis, String operation) {
         addUnreadable(
                 (Long.MAX_VALUE - overwrite.id()) ^ MARK_BIT,
                 overwrite.instant() - 1,
                 timeMillis,
-                Map.of(OPERATION, DataOperations.OVERWRITE, BARRIER, "true"),
+                Map.of(OPERATION, operation, BARRIER, "true"),
                 NOT_AN_APPEND);
     }
 
     /**
      * Spark's stream rests only on an append, and fails once that has expired. This one of no rows lasts as long as the
-     * compaction, whose rows it has. It also has its time, since a stream from its parent's time would start here.
+     * compaction or deletion of partitions, whose rows it has. It also has its time, since a stream from its parent's time would start here.
      */
     private void addRestingPlaceBefore(Snapshot compaction, long timeMillis, String manifestList) {
-        long id = (Long.MAX_VALUE - compaction.id()) ^ MARK_BIT;
+        long id = (Long.MAX_VALUE - compaction.id()) ^ (compaction.compaction() ? MARK_BIT : RESTING_BIT);
         chain.add(new Listed(
                 id,
                 lastId(),

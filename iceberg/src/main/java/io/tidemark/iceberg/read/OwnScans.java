@@ -30,7 +30,9 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.util.JsonUtil;
@@ -234,8 +236,19 @@ record OwnScans(Planning planning, CatalogTable table) implements ScanSource {
                     Stream.concat(scans.stopsBefore(this), scans.tasksOf(this).stream())
                             .toList(),
                     stop,
-                    _ -> false);
+                    scans::hidesPartitionOf);
         }
+    }
+
+    /** The file has all its columns. PyIceberg and Polars misread nulls in a plan's partition, and take some types as text. */
+    private boolean hidesPartitionOf(ContentFile<?> file) {
+        if (planning.dialect() == Dialect.JAVA || !table.iceberg().isOwnSpec(file.specId())) {
+            return false;
+        }
+        List<org.apache.iceberg.PartitionField> fields = spec(file.specId()).fields();
+        return IntStream.range(0, fields.size())
+                .anyMatch(i -> fields.get(i).transform().isIdentity()
+                        || file.partition().get(i, Object.class) == null);
     }
 
     /** Each page has its own, since a client may read any of them first. */

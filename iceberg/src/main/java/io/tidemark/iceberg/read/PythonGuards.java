@@ -54,6 +54,8 @@ record PythonGuards(
 
     static boolean losesValue(Dialect dialect, SnapshotFiles.Described file) {
         StructLike partition = file.data().partition();
-        return IntStream.range(0, partition.size()).anyMatch(i -> dialect.takesForNull(partition.get(i, Object.class)));
+        return !file.source().source().binding().constants().isEmpty()
+                && IntStream.range(0, partition.size())
+                        .anyMatch(i -> dialect.takesForNull(partition.get(i, Object.class)));
     }
 }

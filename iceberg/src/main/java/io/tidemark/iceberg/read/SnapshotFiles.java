@@ -20,6 +20,7 @@ import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotIds;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -156,7 +157,8 @@ final class SnapshotFiles {
     private static List<List<DataFile>> sharing(List<DataFile> files, Map<Long, RoaringBitmap> dead) {
         return files.stream()
                 .filter(file -> dead.containsKey(file.id()))
-                .collect(Collectors.groupingBy(file -> file.source().binding().constants()))
+                .collect(Collectors.groupingBy(
+                        file -> Arrays.asList(file.source().binding().constants(), file.partition())))
                 .values()
                 .stream()
                 .flatMap(partition -> Groups.packed(
@@ -385,7 +387,14 @@ final class SnapshotFiles {
                                 table.iceberg().icebergSchema().findType(id)));
         String path = IcebergPaths.of(context.store(), copy.location());
         return new Described(
-                file, table.iceberg().dataFile(path, copy.size(), copy.rows(), bare ? Map.of() : constants), null);
+                file,
+                table.iceberg()
+                        .dataFile(
+                                path,
+                                copy.size(),
+                                copy.rows(),
+                                bare ? Binding.BY_FIELD_ID : file.source().binding()),
+                null);
     }
 
     private Described describe(DataFile file, RoaringBitmap dead) {
@@ -398,7 +407,7 @@ final class SnapshotFiles {
                         IcebergPaths.of(context.store(), source.location()),
                         source.size(),
                         source.rows(),
-                        source.binding().constants());
+                        source.binding());
         return new Described(file, data, dead.isEmpty() ? null : folder.deletes(data, file.id(), dead));
     }
 }

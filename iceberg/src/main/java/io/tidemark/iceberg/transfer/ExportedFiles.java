@@ -30,7 +30,7 @@ import org.roaringbitmap.RoaringBitmap;
  * Gives an export its data files. No server stands between those and their readers, so every live row is read first,
  * which checks its page. A copy is written anew, in a form that all readers get right and with no dead rows.
  *
- * @param specs those of the served table. The export has no partitions.
+ * @param specs by the served table's ids, what its files keep in their paths. The export has no partitions.
  */
 record ExportedFiles(
         ObjectStore target,

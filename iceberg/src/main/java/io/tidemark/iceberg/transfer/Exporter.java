@@ -28,6 +28,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
@@ -67,7 +68,10 @@ public final class Exporter {
         IcebergView view = viewOf(metadata);
         ParquetFiles parquet = new ParquetFiles(source, scheduler, cache);
         ExportInventory inventory = new ExportInventory(served);
-        ExportedFiles exported = new ExportedFiles(target, parquet, view, metadata.specsById(), inventory);
+        Map<Integer, PartitionSpec> specsOfPaths = new HashMap<>(metadata.specsById());
+        // The files of the table's own partitions have all their columns.
+        specsOfPaths.put(metadata.defaultSpecId(), PartitionSpec.unpartitioned());
+        ExportedFiles exported = new ExportedFiles(target, parquet, view, specsOfPaths, inventory);
         MetadataFolder folder = new MetadataFolder(target, cache, "metadata/", view);
         List<LiveFile> files = LiveFile.of(metadata, new StoreFileIO(source, IcebergPaths::toUri), parquet, scheduler);
         if (metadata.currentSnapshot() != null) {

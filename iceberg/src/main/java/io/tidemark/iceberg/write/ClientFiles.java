@@ -7,7 +7,9 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.imports.PathLevels;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.IcebergPaths;
+import io.tidemark.iceberg.metadata.IcebergView;
 import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.iceberg.metadata.OwnSpec;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
@@ -64,7 +66,7 @@ record ClientFiles(
             files.metadata.add(metadataIo.locate(snapshot.manifestListLocation()));
             for (ManifestFile manifest : snapshot.allManifests(metadataIo)) {
                 if (Objects.equals(manifest.snapshotId(), snapshot.snapshotId())) {
-                    files.add(manifest);
+                    files.add(manifest, table);
                 }
             }
             boolean asItSays = DataOperations.APPEND.equals(snapshot.operation())
@@ -136,15 +138,22 @@ record ClientFiles(
         }
     }
 
-    private void add(ManifestFile manifest) {
+    private void add(ManifestFile manifest, TableHeader table) {
         if (manifest.hasDeletedFiles()) {
             throw Updates.refuse("take " + manifest.path() + ", which removes files", Append.ONLY_APPENDS);
         }
-        if (manifest.partitionSpecId() != 0 && !EarlierSpecs.include(manifest.partitionSpecId())) {
-            throw Updates.refuse("take " + manifest.path(), "its files must have no partition");
+        boolean partitioned = table.schema().partitioned() && manifest.partitionSpecId() == OwnSpec.ID;
+        if (!partitioned && manifest.partitionSpecId() != 0 && !EarlierSpecs.include(manifest.partitionSpecId())) {
+            throw Updates.refuse(
+                    "take " + manifest.path(),
+                    "its files must have the table's default partition spec, or no partition");
         }
         metadata.add(metadataIo.locate(manifest.path()));
-        Map<Integer, PartitionSpec> specs = Map.of(manifest.partitionSpecId(), PartitionSpec.unpartitioned());
+        Map<Integer, PartitionSpec> specs = Map.of(
+                manifest.partitionSpecId(),
+                partitioned
+                        ? new IcebergView(table.schema(), table.properties()).defaultSpec()
+                        : PartitionSpec.unpartitioned());
         if (manifest.content() == ManifestContent.DATA) {
             added(manifest, ManifestFiles.read(manifest, metadataIo, specs))
                     .forEach(file -> data.add(io.locate(file.location())));

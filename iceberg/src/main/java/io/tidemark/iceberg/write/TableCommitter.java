@@ -78,21 +78,24 @@ public final class TableCommitter {
 
     /** The table that a create request describes. If it is only staged, cleanup is told of the folder that it gets. */
     public TableHeader define(String name, JsonNode request) {
-        Updates.checkUnpartitioned(request.path("partition-spec").path("fields").isEmpty());
+
         Updates.checkUnsorted(request.path("write-order").path("fields").isEmpty());
         if (request.hasNonNull("location")
                 && !request.get("location").asText().startsWith(namespaceLocation(context) + "/")) {
             throw locationRefused();
         }
-        TableHeader header = Json.read(
-                "table",
-                () -> TableHeaders.of(
-                        context.scheduler().uniqueName(),
-                        name,
-                        Description.of(
-                                TableHeaders.withFreshIds(SchemaParser.fromJson(JsonUtil.get("schema", request)))),
-                        0,
-                        request.hasNonNull("properties") ? JsonUtil.getStringMap("properties", request) : Map.of()));
+        TableHeader header = Json.read("table", () -> {
+            org.apache.iceberg.Schema schema = SchemaParser.fromJson(JsonUtil.get("schema", request));
+            return TableHeaders.withSpec(
+                    TableHeaders.of(
+                            context.scheduler().uniqueName(),
+                            name,
+                            Description.of(TableHeaders.withFreshIds(schema)),
+                            0,
+                            request.hasNonNull("properties") ? JsonUtil.getStringMap("properties", request) : Map.of()),
+                    request.path("partition-spec"),
+                    schema);
+        });
         if (request.path("stage-create").asBoolean()) {
             new StagedTables(context.store(), context.scheduler()).add(header.id(), name);
         }
@@ -131,7 +134,10 @@ public final class TableCommitter {
         if (updates.schema == null || !TABLE_ID.matcher(id).matches()) {
             throw Updates.refuse("create table '" + name + "'", "the commit needs a schema and a UUID");
         }
-        TableHeader header = TableHeaders.of(id, name, Description.of(updates.schema), 0, updates.set);
+        TableHeader header = TableHeaders.withSpec(
+                TableHeaders.of(id, name, Description.of(updates.schema), 0, updates.set),
+                updates.spec,
+                updates.schema);
         checkIdentity(header, updates);
         unlessDone(
                 () -> server.findTable(name)
@@ -189,6 +195,7 @@ public final class TableCommitter {
                         .filter(requirement -> append == null || !(requirement instanceof AssertRefSnapshotID))
                         .toList());
         checkIdentity(state.header(), updates);
+        updates.requireSamePartitions(state.schema());
         TableAltered change = Alterations.of(state, updates);
         boolean alters = change.columns() != null
                 || !change.set().isEmpty()

@@ -1,6 +1,8 @@
 package io.tidemark.iceberg.write;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.partition.PartitionBy;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
@@ -11,6 +13,7 @@ import io.tidemark.format.schema.Values;
 import io.tidemark.iceberg.metadata.Description;
 import io.tidemark.iceberg.metadata.KeyProperty;
 import io.tidemark.iceberg.metadata.Manifest;
+import io.tidemark.iceberg.metadata.OwnSpec;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.Retention;
@@ -46,10 +49,12 @@ public final class TableHeaders {
         List<String> keyNames = key == null ? schema.identifiers() : KeyProperty.namesIn(key);
         Schema unranked = schemaOf(schema.columns(), keyNames, reservedIds);
         String latestBy = properties.remove(ServedProperties.LATEST_BY);
+        Schema ranked = latestBy == null ? unranked : Schemas.withLatestBy(unranked, latestBy);
+        String partitionBy = properties.remove(ServedProperties.PARTITION_BY);
         TableHeader header = new TableHeader(
                 id,
                 name,
-                latestBy == null ? unranked : Schemas.withLatestBy(unranked, latestBy),
+                partitionBy == null ? ranked : PartitionBy.parse(ranked, PartitionBy.split(partitionBy)),
                 retention(
                         properties.remove(ServedProperties.RETAIN_SECONDS),
                         properties.remove(ServedProperties.REQUEST_SECONDS),
@@ -57,6 +62,19 @@ public final class TableHeaders {
                 false);
         return header.withProperties(
                 TreePMap.from(ServedProperties.storable(header, properties)).plusAll(schema.comments()));
+    }
+
+    /** @param requested the schema whose ids the spec has */
+    static TableHeader withSpec(TableHeader table, JsonNode spec, org.apache.iceberg.Schema requested) {
+        if (spec.path("fields").isEmpty()) {
+            return table;
+        }
+        Schema partitioned = PartitionBy.apply(table.schema(), OwnSpec.fieldsOf(spec, requested, table.schema()));
+        if (table.schema().partitioned() && !table.schema().equals(partitioned)) {
+            throw Updates.refuse(
+                    "create the table", "its partition spec differs from " + ServedProperties.PARTITION_BY);
+        }
+        return table.withSchema(partitioned);
     }
 
     /** Checks the columns by the rules of every table. */

@@ -1,9 +1,12 @@
 package io.tidemark.iceberg.write;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.iceberg.metadata.OwnSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +32,10 @@ final class Updates {
     @Nullable
     String location;
 
+    /** The partition spec that it adds, or a missing node. */
+    JsonNode spec = MissingNode.getInstance();
+
+    private @Nullable Integer defaultSpecId;
     private @Nullable Long head;
     private boolean schemaIsCurrent = true;
 
@@ -47,9 +54,12 @@ final class Updates {
         return ErrorCode.INVALID.error("Cannot " + what + ": " + why + ". Nothing was changed.");
     }
 
-    static void checkUnpartitioned(boolean unpartitioned) {
-        if (!unpartitioned) {
-            throw refuse("partition a table", "Tidemark finds rows by index, and its compaction keeps no partitions");
+    void requireSamePartitions(Schema table) {
+        boolean same = table.partitioned()
+                ? spec.isMissingNode() && (defaultSpecId == null || defaultSpecId == OwnSpec.ID)
+                : spec.path("fields").isEmpty() && (defaultSpecId == null || defaultSpecId <= 0);
+        if (!same) {
+            throw refuse("change how a table is partitioned", "that is set when it is created");
         }
     }
 
@@ -80,9 +90,8 @@ final class Updates {
             case MetadataUpdate.SetLocation move -> location = move.location();
             case MetadataUpdate.UpgradeFormatVersion upgrade ->
                 TableHeaders.checkFormatVersion(String.valueOf(upgrade.formatVersion()));
-            case MetadataUpdate.AddPartitionSpec add ->
-                checkUnpartitioned(wire(add).path("spec").path("fields").isEmpty());
-            case MetadataUpdate.SetDefaultPartitionSpec spec -> checkUnpartitioned(spec.specId() <= 0);
+            case MetadataUpdate.AddPartitionSpec add -> spec = wire(add).path("spec");
+            case MetadataUpdate.SetDefaultPartitionSpec chosen -> defaultSpecId = chosen.specId();
             case MetadataUpdate.AddSortOrder add ->
                 checkUnsorted(wire(add).path("sort-order").path("fields").isEmpty());
             case MetadataUpdate.SetDefaultSortOrder order -> checkUnsorted(order.sortOrderId() <= 0);
