@@ -136,18 +136,25 @@ class Client:
         *,
         key: Sequence[str] = (),
         latest_by: str | None = None,
+        partition_by: Sequence[str] = (),
         retain_seconds: int | None = None,
         request_seconds: int | None = None,
     ) -> Table:
         """`columns` has each one's type, or is a frame with those types, whose rows are not written.
 
         With `latest_by`, a key's row with the greatest value there is live.
+        `partition_by` has columns, or Iceberg's transforms of them, such as `day(event_time)`.
         """
-        options = {"latest_by": latest_by, "retain_seconds": retain_seconds, "request_seconds": request_seconds}
+        options = {
+            "latest_by": latest_by,
+            "partition_by": _listed(partition_by) or None,
+            "retain_seconds": retain_seconds,
+            "request_seconds": request_seconds,
+        }
         body = {
             "name": name,
             "columns": [{"name": column, "type": kind} for column, kind in columns_of(columns).items()],
-            "key": [key] if isinstance(key, str) else key,
+            "key": _listed(key),
         } | {option: value for option, value in options.items() if value is not None}
         tag = {"Tidemark-Request": secrets.token_hex(16)}
         self._servers.retry(lambda server: server.call("POST", "/v1/tables", body, tag))
@@ -184,11 +191,16 @@ class Client:
         indexes: Sequence[IndexDefinition] = (),
         key: Sequence[str] = (),
         latest_by: str | None = None,
+        partition_by: Sequence[str] = (),
         upsert: bool = False,
     ) -> Table:
         """Makes a table of the Parquet files or the Iceberg table there, with no copy. `upsert` keeps one row of a key."""
-        quoted = ('"' + column.replace('"', '""') + '"' for column in ([key] if isinstance(key, str) else key))
-        properties = {"tidemark.key": ",".join(quoted), "tidemark.latest-by": latest_by}
+        quoted = ('"' + column.replace('"', '""') + '"' for column in _listed(key))
+        properties = {
+            "tidemark.key": ",".join(quoted),
+            "tidemark.latest-by": latest_by,
+            "tidemark.partition-by": ",".join(_listed(partition_by)),
+        }
         body = {
             "source": uri_of(place),
             "properties": {setting: value for setting, value in properties.items() if value},
@@ -213,3 +225,8 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def _listed(names: Sequence[str]) -> list[str]:
+    """One name is a sequence too, of its letters."""
+    return [names] if isinstance(names, str) else list(names)

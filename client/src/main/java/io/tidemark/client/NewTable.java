@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param erasure how long a dead row may stay in a file, even an imported one. The default spares those.
  * @param requests how long request ids are remembered, and deletes keep older rows out
  * @param guessed as for {@link Table#markGuessed}
+ * @param partitionBy columns, or Iceberg's transforms of them, such as {@code day(event_time)}
  */
 public record NewTable(
         String name,
@@ -25,25 +26,30 @@ public record NewTable(
         @Nullable Duration retention,
         @Nullable Duration erasure,
         @Nullable Duration requests,
-        List<String> guessed) {
+        List<String> guessed,
+        List<String> partitionBy) {
     public NewTable(String name, List<ColumnDefinition> columns, List<String> key) {
-        this(name, columns, key, null, null, null, null, List.of());
+        this(name, columns, key, null, null, null, null, List.of(), List.of());
     }
 
     public NewTable withLatestBy(String column) {
-        return new NewTable(name, columns, key, column, retention, erasure, requests, guessed);
+        return new NewTable(name, columns, key, column, retention, erasure, requests, guessed, partitionBy);
+    }
+
+    public NewTable withPartitionBy(String... fields) {
+        return new NewTable(name, columns, key, latestBy, retention, erasure, requests, guessed, List.of(fields));
     }
 
     public NewTable withRetention(Duration period) {
-        return new NewTable(name, columns, key, latestBy, period, erasure, requests, guessed);
+        return new NewTable(name, columns, key, latestBy, period, erasure, requests, guessed, partitionBy);
     }
 
     public NewTable withErasure(Duration period) {
-        return new NewTable(name, columns, key, latestBy, retention, period, requests, guessed);
+        return new NewTable(name, columns, key, latestBy, retention, period, requests, guessed, partitionBy);
     }
 
     public NewTable withRequests(Duration period) {
-        return new NewTable(name, columns, key, latestBy, retention, erasure, period, guessed);
+        return new NewTable(name, columns, key, latestBy, retention, erasure, period, guessed, partitionBy);
     }
 
     ObjectNode json() {
@@ -54,6 +60,9 @@ public record NewTable(
         }
         if (latestBy != null) {
             body.put("latest_by", latestBy);
+        }
+        if (!partitionBy.isEmpty()) {
+            body.putPOJO("partition_by", partitionBy);
         }
         putSeconds(body, "retain_seconds", retention);
         putSeconds(body, "erase_seconds", erasure);

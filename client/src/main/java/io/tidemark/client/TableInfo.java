@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A table at its latest instant.
  *
  * @param latestBy the column whose greatest value decides which of a key's rows is live, if it has one
+ * @param partitionBy empty if it has no partitions
  * @param storedRows superseded rows count until they are compacted
  * @param uncheckedKeys rows of its first import may share a key, so Iceberg clients are not told of the key
  * @param guessedColumns those whose types were taken from a file
@@ -21,6 +22,7 @@ public record TableInfo(
         List<ColumnDefinition> columns,
         List<String> key,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String latestBy,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> partitionBy,
         long retainSeconds,
         long requestSeconds,
         long eraseSeconds,
@@ -36,6 +38,9 @@ public record TableInfo(
         boolean refusesMissingColumns,
         List<IndexStatus> indexes,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Follows follows) {
+    public TableInfo {
+        partitionBy = partitionBy == null ? List.of() : partitionBy;
+    }
     /**
      * The table that this one follows: an Iceberg table by its catalog and name, or a Delta table by its URI.
      *

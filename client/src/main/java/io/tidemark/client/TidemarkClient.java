@@ -126,7 +126,7 @@ public final class TidemarkClient implements AutoCloseable {
             @Nullable Duration retention,
             @Nullable Duration erasure,
             List<String> guessed) {
-        return createTable(new NewTable(name, columns, key, null, retention, erasure, null, guessed));
+        return createTable(new NewTable(name, columns, key, null, retention, erasure, null, guessed, List.of()));
     }
 
     public Table createTable(NewTable definition) {

@@ -8,6 +8,7 @@ import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.format.partition.PartitionBy;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schemas;
@@ -40,6 +41,13 @@ public final class NewTableOptions {
     private @Nullable String latestBy;
 
     @Option(
+            names = "--partition-by",
+            paramLabel = "FIELD",
+            description =
+                    "Columns, or transforms such as day(event_time), bucket(16, id) and truncate(3, postcode), whose values each data file shares. Default: none.")
+    private List<String> partitionBy = new ArrayList<>();
+
+    @Option(
             names = "--remember",
             paramLabel = "TIME",
             converter = Durations.class,
@@ -62,6 +70,12 @@ public final class NewTableOptions {
                     "Rewrite a file this long after a row in it died, even an imported one. Default: 10d, and imported files stay.")
     private @Nullable Duration erasure;
 
+    private List<String> partitionFields() {
+        return partitionBy.stream()
+                .flatMap(list -> PartitionBy.split(list).stream())
+                .toList();
+    }
+
     List<String> key() {
         return key;
     }
@@ -73,16 +87,16 @@ public final class NewTableOptions {
                 .map(Column::name)
                 .toList();
         try {
-            return client.createTable(
-                    new NewTable(name, columns, key, latestBy, retention, erasure, requests, guessed));
+            return client.createTable(new NewTable(
+                    name, columns, key, latestBy, retention, erasure, requests, guessed, partitionFields()));
         } catch (TidemarkException e) {
             // During an upgrade, a server may not know that field.
             if (e.code() != ErrorCode.INVALID || !String.valueOf(e.getMessage()).contains("'guessed'")) {
                 throw e;
             }
         }
-        Table table =
-                client.createTable(new NewTable(name, columns, key, latestBy, retention, erasure, requests, List.of()));
+        Table table = client.createTable(
+                new NewTable(name, columns, key, latestBy, retention, erasure, requests, List.of(), partitionFields()));
         try {
             table.markGuessed(guessed);
         } catch (TidemarkException e) {
@@ -103,6 +117,9 @@ public final class NewTableOptions {
         if (latestBy != null) {
             properties.put(ServedProperties.LATEST_BY, latestBy);
         }
+        if (!partitionBy.isEmpty()) {
+            properties.put(ServedProperties.PARTITION_BY, String.join(",", partitionBy));
+        }
         if (requests != null) {
             properties.put(ServedProperties.REQUEST_SECONDS, String.valueOf(requests.toSeconds()));
         }
@@ -119,13 +136,21 @@ public final class NewTableOptions {
     public void checkMatches(TableInfo table) {
         if ((erasure != null && erasure.toSeconds() != table.eraseSeconds())
                 || (latestBy != null && !latestBy.equals(table.latestBy()))
+                || (!partitionBy.isEmpty() && !hasThesePartitions(table))
                 || (requests != null && requests.toSeconds() != table.requestSeconds())
                 || (!key.isEmpty() && !key.equals(table.key()))
                 || (retention != null && retention.toSeconds() != table.retainSeconds())) {
-            throw ErrorCode.EXISTS.error("Table '" + table.name() + "' already exists, with the key " + table.key()
-                    + (table.latestBy() == null ? "" : ", latest by " + table.latestBy())
-                    + " and a retention of " + Durations.text(Duration.ofSeconds(table.retainSeconds()))
-                    + ". Leave out --key, --latest-by, --retain, --remember and --erase, or choose another name.");
+            throw ErrorCode.EXISTS.error(
+                    "Table '" + table.name() + "' already exists, with the key " + table.key()
+                            + (table.latestBy() == null ? "" : ", latest by " + table.latestBy())
+                            + (table.partitionBy().isEmpty() ? "" : ", the partitions " + table.partitionBy())
+                            + " and a retention of " + Durations.text(Duration.ofSeconds(table.retainSeconds()))
+                            + ". Leave out --key, --latest-by, --partition-by, --retain, --remember and --erase, or choose another name.");
         }
+    }
+
+    private boolean hasThesePartitions(TableInfo table) {
+        return PartitionBy.textsOf(PartitionBy.parse(Schemas.create(table.columns(), List.of()), partitionFields()))
+                .equals(table.partitionBy());
     }
 }

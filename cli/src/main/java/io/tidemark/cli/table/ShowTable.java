@@ -32,6 +32,11 @@ final class ShowTable extends TableBoundCommand {
             terminal()
                     .println("Instants are kept for " + Durations.text(Duration.ofSeconds(info.retainSeconds()))
                             + "; the oldest is " + info.oldestInstant() + ".\n");
+            if (!info.partitionBy().isEmpty()) {
+                terminal()
+                        .println(Words.printable("It is partitioned by " + String.join(", ", info.partitionBy()) + ".")
+                                + "\n");
+            }
             if (info.follows() instanceof TableInfo.Follows follows) {
                 terminal()
                         .println(Words.printable("It follows "

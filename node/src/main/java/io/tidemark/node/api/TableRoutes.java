@@ -8,6 +8,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.command.AddColumn;
 import io.tidemark.engine.imports.NewPartitions;
+import io.tidemark.format.partition.PartitionBy;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
@@ -61,13 +62,23 @@ record TableRoutes(NodeContext context, Server server, FileAccess access) {
 
     private Object create(Exchange exchange) {
         Fields request = exchange.fields(
-                "name", "columns", "key", "retain_seconds", "request_seconds", "erase_seconds", "guessed", "latest_by");
+                "name",
+                "columns",
+                "key",
+                "retain_seconds",
+                "request_seconds",
+                "erase_seconds",
+                "guessed",
+                "latest_by",
+                "partition_by");
         Schema unranked = Schemas.create(
                 request.array("columns").stream().map(TableRoutes::column).toList(),
                 request.optionalTexts("key").orElse(List.of()));
-        Schema schema = request.optionalText("latest_by")
-                .map(column -> Schemas.withLatestBy(unranked, column))
-                .orElse(unranked);
+        Schema schema = PartitionBy.parse(
+                request.optionalText("latest_by")
+                        .map(column -> Schemas.withLatestBy(unranked, column))
+                        .orElse(unranked),
+                request.optionalTexts("partition_by").orElse(List.of()));
         Retention retention = new Retention(
                 request.integer("retain_seconds", 0).orElse(Retention.DEFAULT.instantSeconds()),
                 request.integer("request_seconds", 1).orElse(Retention.DEFAULT.requestSeconds()),

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.imports.PathLevels;
+import io.tidemark.format.partition.PartitionBy;
 import io.tidemark.format.run.Included;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
@@ -39,6 +40,9 @@ record Views(Server server, boolean hasWorkers) {
         view.putPOJO("key", names(table.schema().keyColumns()));
         if (table.schema().ranked()) {
             view.put("latest_by", table.schema().rankColumn().name());
+        }
+        if (table.schema().partitioned()) {
+            view.putPOJO("partition_by", PartitionBy.textsOf(table.schema()));
         }
         view.put("retain_seconds", retention.instantSeconds())
                 .put("request_seconds", retention.requestSeconds())

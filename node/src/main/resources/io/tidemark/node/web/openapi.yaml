@@ -45,6 +45,7 @@ paths:
                 columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
                 key: {$ref: "#/components/schemas/Texts"}
                 latest_by: {type: string, description: "Of a key's rows, the one with the greatest value in this column is live"}
+                partition_by: {$ref: "#/components/schemas/Texts", description: "Columns, or Iceberg's transforms of them, such as day(event_time) and bucket(16, id)"}
                 retain_seconds: {type: integer, minimum: 0, default: 3600}
                 request_seconds: {type: integer, minimum: 1, default: 86400}
                 erase_seconds: {type: integer, minimum: 0, default: 864000}
@@ -1352,6 +1353,7 @@ components:
         columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
         key: {$ref: "#/components/schemas/Texts", description: "Empty if the table only appends"}
         latest_by: {type: string, description: "Only if the table has it"}
+        partition_by: {$ref: "#/components/schemas/Texts", description: "Only if the table has partitions"}
         retain_seconds: {$ref: "#/components/schemas/Long"}
         request_seconds: {$ref: "#/components/schemas/Long"}
         erase_seconds: {$ref: "#/components/schemas/Long"}
