@@ -15,7 +15,9 @@ import io.tidemark.engine.settling.KeyIndexing;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartSeries;
 import io.tidemark.format.part.PartWriter;
+import io.tidemark.format.partition.PartitionBy;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
@@ -25,6 +27,7 @@ import io.tidemark.iceberg.write.TableCommitter;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.FileSet;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.io.ByteArrayOutputStream;
@@ -37,7 +40,9 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.MetadataUpdateParser;
@@ -93,17 +98,24 @@ class CommitBudgetTest {
     /** Even the late ones among them are decided from memory. */
     @Test
     void latestByCostsPartsThatAreAboutOnTimeNoRequest() {
-        onATable(true, server -> {
-            List<String> parts = List.of(
-                    part(server, PartKind.ROWS, 1L, "new", 7L),
-                    part(server, PartKind.ROWS, -1L, "late", 4L),
-                    part(server, PartKind.RANKED_DELETES, 2L, 6L));
+        onATable(
+                plain -> Schemas.withLatestBy(
+                        Schemas.withColumn(plain, new ColumnDefinition("at", "long", false)), "at"),
+                server -> {
+                    List<String> parts = List.of(
+                            part(server, PartKind.ROWS, 1L, "new", 7L),
+                            part(server, PartKind.ROWS, -1L, "late", 4L),
+                            part(server, PartKind.RANKED_DELETES, 2L, 6L));
 
-            turns.count(() -> server.execute("t", new Commit("r", parts, List.of(), false)))
-                    .assertAtMost(turnsOfParts());
-            assertThat(server.table("t").history().lastEntry().getValue().ignored())
-                    .isOne();
-        });
+                    turns.count(() -> server.execute("t", new Commit("r", parts, List.of(), false)))
+                            .assertAtMost(turnsOfParts());
+                    assertThat(server.table("t")
+                                    .history()
+                                    .lastEntry()
+                                    .getValue()
+                                    .ignored())
+                            .isOne();
+                });
     }
 
     /** It reads its own file, the footer and keys of the table's one file and then the row, and writes and loads the merged part. */
@@ -114,6 +126,36 @@ class CommitBudgetTest {
 
             turns.count(() -> server.execute("t", new Commit("r", parts, List.of(), false)))
                     .assertAtMost(13);
+        });
+    }
+
+    @Test
+    void thePartsOfSeveralPartitionsAreReadSideBySide() {
+        onAPartitionedTable(server -> {
+            List<String> parts = PartSeries.split(List.of(new PartWriter(store, process)
+                    .write(
+                            server.table("t").spec(),
+                            PartKind.ROWS,
+                            LongStream.range(0, 16)
+                                    .mapToObj(i -> new Object[] {i * 10_000, "a"})
+                                    .iterator())));
+            assertThat(parts).hasSize(16);
+
+            turns.count(() -> server.execute("t", new Commit("r", parts, List.of(), false)))
+                    .assertAtMost(turnsOfParts());
+        });
+    }
+
+    @Test
+    void aNamedFilesPartitionIsReadBesideItsKeys() {
+        onAPartitionedTable(server -> {
+            long size = writeWideFile(server.table("t"), FILE).size();
+
+            Turns.Count count = turns.count(() -> commitAfterAFreshRead(new Turns.Node(node, server)));
+
+            assertThat(dataBytesIn(count.assertAtMost(5))).isBetween(1L, size / 100);
+            assertThat(server.table("t").files().with(FileTrait.IN_ONE_PARTITION))
+                    .hasSize(2);
         });
     }
 
@@ -212,10 +254,14 @@ class CommitBudgetTest {
     }
 
     private void onATable(Consumer<Server> test) {
-        onATable(false, test);
+        onATable(plain -> plain, test);
     }
 
-    private void onATable(boolean latestBy, Consumer<Server> test) {
+    private void onAPartitionedTable(Consumer<Server> test) {
+        onATable(plain -> PartitionBy.parse(plain, List.of("truncate(10000, id)")), test);
+    }
+
+    private void onATable(UnaryOperator<Schema> shape, Consumer<Server> test) {
         turns.run(_ -> {
             Turns.Node started = turns.startServer();
             Server server = started.server();
@@ -225,11 +271,7 @@ class CommitBudgetTest {
             turns.on(node, () -> {
                 List<ColumnDefinition> columns = List.of(
                         new ColumnDefinition("id", "long", true), new ColumnDefinition("text", "string", false));
-                Schema plain = Schemas.create(columns, List.of("id"));
-                Schema schema = latestBy
-                        ? Schemas.withLatestBy(
-                                Schemas.withColumn(plain, new ColumnDefinition("at", "long", false)), "at")
-                        : plain;
+                Schema schema = shape.apply(Schemas.create(columns, List.of("id")));
                 Object[] first = Arrays.copyOf(
                         new Object[] {-1L, "a", 5L}, schema.columns().size());
                 server.createTable(new TableDefinition("t", schema, Retention.DEFAULT));

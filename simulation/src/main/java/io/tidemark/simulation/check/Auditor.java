@@ -13,6 +13,10 @@ import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
+import io.tidemark.format.schema.Partition;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.simulation.model.Cells;
+import io.tidemark.simulation.model.ModelPartitions;
 import io.tidemark.simulation.model.Question;
 import io.tidemark.simulation.model.RandomInstant;
 import io.tidemark.simulation.model.Reply;
@@ -40,6 +44,7 @@ import io.tidemark.timeline.change.RunSifted;
 import io.tidemark.timeline.change.RunsMerged;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.change.VectorsGrown;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
@@ -72,6 +77,9 @@ final class Auditor implements TableSource {
 
     /** Checks what the record could have changed, at the latest instant or at a random retained one. */
     void afterRecord(Change change, TableState after) {
+        if (after.schema().partitioned()) {
+            after.files().addedAt(after.instant()).forEach(file -> checkPartition(after.schema(), file));
+        }
         boolean wasUnreadable = Following.lacksDeletes(state);
         state = after;
         if (Following.lacksDeletes(after)) {
@@ -251,6 +259,19 @@ final class Auditor implements TableSource {
             if (!sabotaged.test(damage.location())) {
                 throw damage;
             }
+        }
+    }
+
+    private void checkPartition(Schema schema, DataFile file) {
+        if (file.partition() instanceof Partition partition
+                && !sabotaged.test(file.source().location())) {
+            reader.context()
+                    .parquet()
+                    .open(file.source())
+                    .rows(schema.columns())
+                    .forEachRemaining(row -> Violation.unless(
+                            ModelPartitions.of(schema, row).equals(partition.values()),
+                            () -> "File " + file.id() + " of " + partition + " has the row " + Cells.row(row)));
         }
     }
 }

@@ -6,6 +6,7 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.plan.FileStatistics;
 import io.tidemark.engine.verify.Verification;
+import io.tidemark.format.part.PartSeries;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.tail.Positions;
@@ -586,7 +587,10 @@ public final class Oracle implements StoreWatcher {
         long others = write.cargo().stream()
                 .filter(cargo ->
                         cargo.kind() != Cargo.Kind.UPDATES && !cargo.rows().isEmpty())
-                .count();
+                .mapToLong(cargo -> cargo.kind() == Cargo.Kind.FILE
+                        ? 1
+                        : PartSeries.split(List.of(cargo.name())).size())
+                .sum();
         world.reachIf(commit.staged() == null && commit.parts().size() > others, RarePath.UPDATE_MERGED);
         world.reachIf(commit.staged() == null && commit.parts().size() > others + 1, RarePath.UPDATE_MERGED_AGAIN);
     }

@@ -38,6 +38,7 @@ import io.tidemark.timeline.state.MarkerRun;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -118,6 +119,10 @@ final class RecordPaths {
                         });
             case Compacted compacted -> {
                 world.reach(RarePath.COMPACTION);
+                Stream.ofNullable(compacted.further()).flatMap(List::stream).forEach(output -> {
+                    world.reach(RarePath.ROWS_SORTED_INTO_PARTITIONS);
+                    world.reachIf(output.vector() != null, RarePath.DELETES_CARRIED_INTO_PARTITIONS);
+                });
                 world.reachIf(compacted.vector() != null, RarePath.DELETES_CARRIED);
                 world.reachIf(
                         before.tail().commits().higherKey(compacted.pin()) != null,

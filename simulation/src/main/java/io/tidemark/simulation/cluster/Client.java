@@ -19,6 +19,7 @@ import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartSeries;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.run.Layout;
@@ -260,7 +261,7 @@ public final class Client {
         try {
             long instant = execute(new Commit(
                     write.requestId(),
-                    byIsFile.getOrDefault(false, List.of()),
+                    PartSeries.split(byIsFile.getOrDefault(false, List.of())),
                     byIsFile.getOrDefault(true, List.of()),
                     write.upsert()));
             oracle.judgeCommitted(write, instant);

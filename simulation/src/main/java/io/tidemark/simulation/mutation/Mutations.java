@@ -293,6 +293,7 @@ final class Mutations {
                     SieveMutations.ALL,
                     WipeMutations.ALL,
                     MergeMutations.ALL,
+                    PartitionMutations.ALL,
                     EntryMutations.ALL,
                     LossMutations.ALL,
                     StoreMutations.ALL,

@@ -127,7 +127,7 @@ final class SettlingMutations {
                     "carry",
                     "Compaction carries its inputs' later deletes over to its output",
                     "Give the output no vector",
-                    new Edit("Compaction", "carried == null ?", "true ?")),
+                    new Edit("Compaction", "written.with(carried)", "written.with(Map.of())")),
             new Mutation(
                             "carry-floor",
                             "Its output commits only while the tail has every later commit",

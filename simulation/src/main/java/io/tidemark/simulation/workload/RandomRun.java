@@ -3,6 +3,7 @@ package io.tidemark.simulation.workload;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.FollowCommand;
+import io.tidemark.format.partition.PartitionBy;
 import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.check.BackupCheck;
 import io.tidemark.simulation.cluster.Client;
@@ -29,6 +30,7 @@ public final class RandomRun {
     private static final double SHARE_WITH_SEVERAL_STORES = 0.1;
     private static final double SHARE_WITH_LOCKED_NAMES = 0.3;
     private static final double SHARE_WITH_BACKUPS = 0.15;
+    private static final double SHARE_WITH_PARTITIONS = 0.25;
 
     private final World world;
     private final Dice dice;
@@ -48,10 +50,14 @@ public final class RandomRun {
         followed = dice.chance(0.15);
         closesIdleTables = settings.openTables() == 1;
         world.note(() -> (followed ? "FOLLOWED" : shape) + " " + retention + " " + settings);
-        this.cluster = new Cluster(world, followed ? Shape.FOLLOWED : shape.schema(), retention, settings);
+        List<String> partitionBy =
+                !followed && dice.chance(SHARE_WITH_PARTITIONS) ? dice.oneOf(Shape.PARTITIONS) : List.of();
+        world.note(() -> "Partitions: " + partitionBy);
+        this.cluster = new Cluster(
+                world, followed ? Shape.FOLLOWED : PartitionBy.parse(shape.schema(), partitionBy), retention, settings);
         this.rows = new RowMaker(dice);
         chooseWhoTrustsClocks();
-        boolean needsNewestLevel = !followed && shape == Shape.LATEST_BY;
+        boolean needsNewestLevel = !followed && (shape == Shape.LATEST_BY || !partitionBy.isEmpty());
         if (!needsNewestLevel && dice.chance(0.3)) {
             upgradeDuringTheRun();
         } else if (!needsNewestLevel && dice.chance(0.2)) {

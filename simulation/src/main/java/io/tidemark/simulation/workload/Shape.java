@@ -23,6 +23,14 @@ enum Shape {
                     RowMaker.LOAD),
             List.of());
 
+    /** Keys move between all of these but the buckets of ids. */
+    static final List<List<String>> PARTITIONS = List.of(
+            List.of("tag"),
+            List.of("truncate(1, tag)", "truncate(2, leg)"),
+            List.of("bucket(3, id)"),
+            List.of("bucket(2, tag)", "truncate(2, id)"),
+            List.of("truncate(16, serial)"));
+
     private final Schema schema;
 
     Shape(List<String> key) {

@@ -116,9 +116,14 @@ final class Writer {
             List<Integer> named = rows.columnsOfAnUpdate(schema);
             return client.uploadUpdates(known, named, rows.updates(schema, named));
         }
-        // A writer of 0.5.0 knows of no latest_by.
-        TableSpec seen =
-                unaware ? new TableSpec(known.id(), known.instant(), schema.withLatestBy(0), known.indexes()) : known;
+        // A writer of 0.5.0 knows of no latest_by and no partitions. The model finds an ignored row by its place in its
+        // cargo.
+        Schema understood = unaware ? schema.withLatestBy(0) : schema;
+        TableSpec seen = new TableSpec(
+                known.id(),
+                known.instant(),
+                unaware || schema.ranked() ? understood.withPartitionBy(List.of()) : understood,
+                known.indexes());
         return client.upload(seen, PartKind.ROWS, dice.chance(0.02) ? List.of() : rows.rows(schema));
     }
 
