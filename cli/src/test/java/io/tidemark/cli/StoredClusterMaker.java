@@ -22,6 +22,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -175,6 +176,35 @@ final class StoredClusterMaker {
         shell.ok("backup s3://lake/backup");
         shell.ok("table alter notes --retain 36500d");
         cluster.killNode();
+    }
+
+    /** The first files are in pages. The log has a compaction with two outputs, a key that has moved, and a file with no partition. */
+    void makePartitions() throws IOException {
+        start("--set upkeep_millis=3600000 --set page_files=2");
+        shell.ok(
+                "table create parted id:long day:date depot:string --key id --retain 36500d --partition-by day(day),truncate(100,id) --partition-by depot");
+        shell.ok(
+                "write parted - --format csv",
+                "id,day,depot\n1,2027-01-01,a\n2,2027-01-02,a\n3,,\n4,2027-01-01," + "x".repeat(300) + "\n");
+        shell.ok("clean parted --purge");
+        importDays("sorted", 5, "2027-01-03");
+        shell.ok("compact parted");
+        shell.ok("write parted - --format csv", "id,day,depot\n1,2027-01-05,a\n");
+        importDays("mixed", 7, "2027-01-06");
+        cluster.killNode();
+    }
+
+    /** One file, with a row of that day and one of the next. */
+    private void importDays(String name, long firstId, String firstDay) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ParquetWriter writer =
+                new ParquetWriter(cluster.stateOf("parted").schema().columns(), bytes);
+        LongStream.range(0, 2)
+                .forEach(i -> writer.write(
+                        new Object[] {firstId + i, LocalDate.parse(firstDay).plusDays(i), "b"}));
+        writer.finish(name);
+        lake.put(name + "/rows.parquet", bytes.toByteArray());
+        shell.ok("import parted s3://lake/" + name + "/");
     }
 
     /** So few keys wait for the table's upkeep, which does not come. */
