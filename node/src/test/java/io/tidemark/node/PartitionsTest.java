@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,9 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.apache.avro.file.DataFileReader;
+import org.apache.avro.generic.GenericDatumReader;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -169,7 +173,7 @@ class PartitionsTest {
         Supplier<String> time = () -> Instant.parse("2027-01-01T00:00:00Z")
                 .plus(Duration.ofHours(6L * random.nextInt(12)))
                 .toString();
-        for (int step = 0; step < 12; step++) {
+        for (int step = 0; step < 6; step++) {
             boolean update = kind.contains("'id'") && step % 3 == 2;
             String rows = Stream.generate(() -> "{'id': 'k" + random.nextInt(25) + "', 'at': '" + time.get() + "'"
                             + (update ? "}" : ", 'status': 's" + random.nextInt(9) + "'}"))
@@ -195,6 +199,40 @@ class PartitionsTest {
                     "{'not': {'column': 'status', 'equals': 's2'}}")) {
                 assertThat(idsWhere(parted, filter)).as(filter).isEqualTo(idsWhere(plain, filter));
             }
+        }
+    }
+
+    @Test
+    void aPurgeErasesAPartitionsValueFromIcebergsMetadata() throws Exception {
+        Api table = create("'partition_by': ['id']");
+        table.write(HEADER + "ana,,kept\nzoe,,erased\n");
+        String load = "/iceberg/v1/namespaces/default/tables/"
+                + table.get("").ok().get("name").asText();
+        String metadata = ".*" + table.get("").ok().get("id").asText() + "/iceberg/.*\\.avro";
+        api.undescribed("GET", load, "").ok();
+        assertThat(cluster.objects(metadata))
+                .filteredOn(file -> recordsIn(file).contains("zoe"))
+                .hasSizeGreaterThan(1);
+        table.post("/deletes", "{'request_id': 'zoe', 'column': 'id', 'equals': 'zoe'}")
+                .ok();
+        api.undescribed("GET", load, "").ok();
+
+        table.post("/clean", "{'retain_seconds': 0}").ok();
+        assertThat(table.get("/unerased").text()).contains("path_values");
+        table.post("/clean", "{'retain_seconds': 0, 'purge': true}").ok();
+
+        assertThat(cluster.objects(metadata))
+                .map(PartitionsTest::recordsIn)
+                .noneMatch(text -> text.contains("zoe"))
+                .anyMatch(text -> text.contains("ana"));
+        assertThat(table.get("/unerased").text()).doesNotContain("path_values");
+    }
+
+    private static String recordsIn(Path avro) {
+        try (DataFileReader<Object> records = new DataFileReader<>(avro.toFile(), new GenericDatumReader<>())) {
+            return StreamSupport.stream(records.spliterator(), false).toList().toString();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -118,7 +118,7 @@ public record Unerased(NodeContext node, TableState state) {
         UNFINISHED,
         /** The log's records hold index values and paths that have left the table. */
         LOG,
-        /** A list or a manifest repeats the values in the path of a file that has left the table. */
+        /** A list or a manifest repeats the values in the path or partition of a file that has left the table. */
         PATH_VALUES,
         /** An earlier release forgot imported files that it replaced, a list of them is lost, or their folder cannot be listed. */
         UNLISTED_IMPORTS
@@ -336,10 +336,9 @@ public record Unerased(NodeContext node, TableState state) {
                     .filter(_ -> new ReleasedFiles(node, paths).outlastsAPath(location));
         }
         if (location.startsWith(paths.iceberg())) {
-            // Metadata has no values but those in paths.
+            // Metadata has no values but those in paths and partitions.
             return Optional.of(pathValuesIn(location))
-                    .filter(_ -> garbage.cannotBeAdded(location)
-                            && new ReleasedFiles(node, paths).mayHaveHadPathValues(state));
+                    .filter(_ -> garbage.cannotBeAdded(location) && StaleManifests.mayRepeatValues(node, state));
         }
         boolean cleaned = location.startsWith(paths.incoming())
                 || location.startsWith(paths.maps())

@@ -110,7 +110,7 @@ public final class MetadataFolder {
         return nameOf(path).contains(DELETES) && path.endsWith(".parquet");
     }
 
-    private static String nameOf(String path) {
+    static String nameOf(String path) {
         return path.substring(path.lastIndexOf('/') + 1);
     }
 

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.InternalData;
@@ -36,7 +37,7 @@ public record NamedFiles(ObjectStore store, ParquetFiles parquet, Scheduler sche
             2, "data_file", Types.StructType.of(DataFile.FILE_PATH, DataFile.REFERENCED_DATA_FILE)));
 
     /**
-     * Paths in the table's own folders are left out: they hold no values, and each server may spell them its own way.
+     * Paths in the table's own folders hold no values, so they count only if their entries have partitions.
      *
      * @param locate gives the location of a path as the table's source spells it, or throws {@code invalid}
      */
@@ -48,11 +49,43 @@ public record NamedFiles(ObjectStore store, ParquetFiles parquet, Scheduler sche
                 .map(location -> IcebergPaths.of(store, location))
                 .collect(Collectors.toSet());
         Predicate<String> held = path -> known.contains(path) || leadsToOneOf(known, path, locate);
+        Predicate<String> expired = isExpiredInAPartition(state);
+        List<String> stale = those(
+                metadata,
+                object -> pathsIn(object).stream()
+                        .anyMatch(path -> isOutdatedCopy(path, state)
+                                || (path.contains("/" + state.id() + "/") ? expired.test(path) : !held.test(path))));
+        if (stale.isEmpty() || !state.schema().partitioned()) {
+            return stale;
+        }
+        // A list has the bounds of its manifests' partitions. It comes first, since only they show that it is stale.
+        Set<String> names = stale.stream().map(MetadataFolder::nameOf).collect(Collectors.toSet());
+        return Stream.concat(
+                        those(metadata, object -> manifestsIn(object).anyMatch(names::contains)).stream(),
+                        stale.stream())
+                .toList();
+    }
+
+    /** It goes by a file's name, which is unique, since each server may spell the table's folders its own way. */
+    private static Predicate<String> isExpiredInAPartition(TableState state) {
+        if (!state.schema().partitioned()) {
+            return _ -> false;
+        }
+        Set<String> names = state.files()
+                .all()
+                .map(file -> MetadataFolder.nameOf(file.source().location()))
+                .collect(Collectors.toSet());
+        return path -> !path.contains(state.paths().plans())
+                && !path.contains(state.paths().iceberg())
+                && !names.contains(MetadataFolder.nameOf(path));
+    }
+
+    private List<String> those(List<ObjectInfo> metadata, Predicate<ObjectInfo> test) {
         return scheduler
                 .map(
                         metadata,
                         PARALLEL_READS,
-                        object -> Optional.of(object.location()).filter(_ -> mayNameOthers(object, held, state)))
+                        object -> Optional.of(object.location()).filter(_ -> mayPass(object, test)))
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();
@@ -70,11 +103,11 @@ public record NamedFiles(ObjectStore store, ParquetFiles parquet, Scheduler sche
     }
 
     /** What cannot be decoded may hold any path, and is made again if a snapshot needs it. */
-    private boolean mayNameOthers(ObjectInfo object, Predicate<String> held, TableState state) {
+    private static boolean mayPass(ObjectInfo object, Predicate<ObjectInfo> test) {
         try {
-            return pathsIn(object).stream()
-                    .anyMatch(path -> isOutdatedCopy(path, state)
-                            || (!path.contains("/" + state.id() + "/") && !held.test(path)));
+            return test.test(object);
+        } catch (MissingObjectException justCleaned) {
+            return false;
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.DAMAGED) {
                 throw e;
@@ -92,14 +125,17 @@ public record NamedFiles(ObjectStore store, ParquetFiles parquet, Scheduler sche
     }
 
     private Set<String> pathsIn(ObjectInfo object) {
-        try {
-            if (MetadataFolder.isStoredManifest(object.location())) {
-                return pathsInManifest(object.location());
-            }
-            return MetadataFolder.isDeleteFile(object.location()) ? PositionDeletes.pathsIn(parquet, object) : Set.of();
-        } catch (MissingObjectException justCleaned) {
-            return Set.of();
+        if (MetadataFolder.isStoredManifest(object.location())) {
+            return pathsInManifest(object.location());
         }
+        return MetadataFolder.isDeleteFile(object.location()) ? PositionDeletes.pathsIn(parquet, object) : Set.of();
+    }
+
+    private Stream<String> manifestsIn(ObjectInfo object) {
+        return object.location().endsWith(".avro") && !MetadataFolder.isStoredManifest(object.location())
+                ? Manifest.decodeList(store.get(object.location())).keySet().stream()
+                        .map(MetadataFolder::nameOf)
+                : Stream.empty();
     }
 
     private Set<String> pathsInManifest(String location) {
