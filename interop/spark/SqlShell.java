@@ -9,11 +9,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.Path;
@@ -35,7 +37,7 @@ import scala.jdk.javaapi.CollectionConverters;
 /**
  * Answers each line of SQL with one line of JSON: {@code {"rows", "planned_files", "millis", "planning_millis"}} or {@code {"error"}}.
  *
- * <p>The line {@code STREAM name table} answers with the rows that the streaming read of that name has not had yet,
+ * <p>The line {@code STREAM name table option...} answers with the rows that the streaming read of that name has not had yet,
  * and {@code ROWS READ} with how many rows all scans have given. {@code NEW KEYS place folder table sql} streams the folder's rows
  * whose {@code id} the table lacks into it. It runs the SQL meanwhile, and joins in a {@code batch}, in the {@code stream}
  * of such batches, or before Iceberg's own {@code sink}. {@code OVERWRITE NOTHING table sql} writes the query's rows by an
@@ -170,14 +172,22 @@ public final class SqlShell {
     private static ObjectNode stream(SparkSession spark, String[] words) throws Exception {
         List<Row> rows = new CopyOnWriteArrayList<>();
         VoidFunction2<Dataset<Row>, Long> keep = (batch, id) -> rows.addAll(batch.collectAsList());
-        spark.readStream()
+        Map<String, String> options = Stream.of(words).skip(3).collect(Collectors.toMap(option -> option, option -> "true"));
+        // The other trigger needs the stream's first snapshot for ever.
+        boolean byTime = options.containsKey("processing-time");
+        var query = spark.readStream()
+                .options(options)
                 .table(words[2])
                 .writeStream()
                 .option("checkpointLocation", "streams/" + words[1])
-                .trigger(Trigger.AvailableNow())
+                .trigger(byTime ? Trigger.ProcessingTime(0) : Trigger.AvailableNow())
                 .foreachBatch(keep)
-                .start()
-                .awaitTermination();
+                .start();
+        if (byTime) {
+            query.processAllAvailable();
+            query.stop();
+        }
+        query.awaitTermination();
         return reply(rows);
     }
 

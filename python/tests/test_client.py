@@ -77,6 +77,15 @@ class ClientTest(unittest.TestCase):
             index.lookup(one_of(["a", "b"])).rows, [{"id": "a", "at": 6, "status": "out", "depot": "LHR"}]
         )
 
+    def test_a_partitioned_table_gets_a_file_for_each_partition(self):
+        columns = {"id": "long", "depot": "string"}
+        table = self.connect().create_table(self.table.name, columns, partition_by=["depot", "truncate(10, id)"])
+
+        table.write({"id": [1, 2, 11], "depot": ["LHR", "LHR", "LHR"]})
+
+        self.assertEqual(table.info()["partition_by"], ["depot", "truncate(10, id)"])
+        self.assertEqual(table.info()["files"], 2)
+
     def connect(self, **options):
         return self.enterContext(Client([server["url"] for server in servers], **{"token": TOKEN} | options))
 

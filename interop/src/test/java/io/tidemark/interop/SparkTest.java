@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.IndexDefinition;
+import io.tidemark.client.Match;
 import io.tidemark.client.Read;
 import io.tidemark.client.Table;
 import io.tidemark.format.schema.ColumnDefinition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -140,6 +145,80 @@ class SparkTest {
     }
 
     @Test
+    void aStreamThatSkipsDeletesGoesOnAfterOldDaysAreDropped() {
+        spark.sql("CREATE TABLE default.daily (id int, at timestamp) PARTITIONED BY (days(at))");
+        spark.sql(
+                "INSERT INTO default.daily VALUES (1, timestamp '2027-01-01 10:00:00'), (2, timestamp '2027-01-02 10:00:00')");
+        Table table = cluster.client.table("daily");
+        Map.of(
+                        "",
+                        "org.apache.iceberg.spark.SparkCatalog",
+                        ".type",
+                        "rest",
+                        ".uri",
+                        cluster.url(1) + "/iceberg",
+                        ".warehouse",
+                        "streams")
+                .forEach((option, value) -> spark.sql("SET spark.sql.catalog.streams" + option + "=" + value));
+        Supplier<Stream<String>> skipping =
+                () -> spark
+                        .sql("STREAM skipping streams.default.daily processing-time streaming-skip-delete-snapshots")
+                        .rows()
+                        .stream()
+                        .map(List::getFirst);
+        assertThat(skipping.get()).containsExactlyInAnyOrder("1", "2");
+        spark.sql("STREAM strict manifests.default.daily");
+
+        table.deleteWhere("old", "at", Match.range(null, Instant.parse("2027-01-02T00:00:00Z")));
+        spark.sql("REFRESH TABLE manifests.default.daily");
+        assertThatThrownBy(() -> spark.sql("SELECT * FROM manifests.default.daily.changes"))
+                .hasMessageContaining("cannot-pass-an-upsert-or-a-delete");
+        assertThatThrownBy(() -> spark.sql("STREAM strict manifests.default.daily"))
+                .hasMessageContaining("streaming-skip-delete-snapshots");
+        assertThat(skipping.get()).isEmpty();
+
+        table.clean(Duration.ZERO);
+        table.writer()
+                .write("new", List.<Object[]>of(new Object[] {3, Instant.parse("2027-01-03T10:00:00Z")}))
+                .instantOrThrow();
+        table.deleteWhere("older", "at", Match.range(null, Instant.parse("2027-01-03T00:00:00Z")));
+        table.writer()
+                .write("newer", List.<Object[]>of(new Object[] {4, Instant.parse("2027-01-04T10:00:00Z")}))
+                .instantOrThrow();
+        assertThat(skipping.get()).containsExactlyInAnyOrder("3", "4");
+    }
+
+    @Test
+    void aPartitionedTableIsCreatedReadByItsPartitionsAndExported() throws Exception {
+        spark.sql(
+                "CREATE TABLE default.byday PARTITIONED BY (day, bucket(2, id)) TBLPROPERTIES ('tidemark.key' = 'id') AS SELECT id, date_add(date '2027-01-01', int(id % 3)) AS day FROM range(30)");
+        Table table = cluster.client.table("byday");
+        assertThat(table.info().partitionBy()).containsExactly("day", "bucket(2, id)");
+        spark.sql("INSERT INTO upserts.default.byday VALUES (0, date '2027-01-02'), (1, NULL)");
+        for (String catalog : List.of("tidemark", "manifests")) {
+            String name = catalog + ".default.byday";
+            spark.sql("REFRESH TABLE " + name);
+            assertPlanned("SELECT count(*) FROM " + name + " WHERE day = date '2027-01-01'", 2, List.of(List.of("9")));
+            assertPlanned("SELECT id FROM " + name + " WHERE day IS NULL", 1, List.of(List.of("1")));
+            assertRows("SELECT day FROM " + name + " WHERE id = 0", List.of(List.of("2027-01-02")));
+        }
+        table.compact();
+        spark.sql("REFRESH TABLE manifests.default.byday");
+        assertRows(
+                "SELECT count(*), sum(file_count), sum(record_count) FROM manifests.default.byday.partitions",
+                List.of(List.of("7", "7", "30")));
+        assertThat(spark.sql("SELECT partition_summaries FROM manifests.default.byday.manifests")
+                        .rows()
+                        .toString())
+                .contains("2027-01-01,2027-01-0");
+        assertThatThrownBy(() -> spark.sql("ALTER TABLE default.byday DROP PARTITION FIELD day"))
+                .hasMessageContaining("set when it is created");
+
+        cluster.command("export", "byday", folder.resolve("lake/db/byday").toString());
+        assertRows("SELECT * FROM lake.db.byday", cluster.scan("byday"));
+    }
+
+    @Test
     void appendsToColumnsWhoseNamesItEscapes() {
         spark.sql(
                 "CREATE TABLE default.odd (`order id` int, `unit-price` int, at struct<`1st`: int>) TBLPROPERTIES ('tidemark.key' = 'order id')");
@@ -219,7 +298,7 @@ class SparkTest {
                 "ALTER TABLE default.kept ADD PARTITION FIELD v",
                 "ALTER TABLE default.kept CREATE TAG t",
                 "CALL tidemark.system.remove_orphan_files('default.kept')",
-                "CREATE TABLE default.parted (a int) PARTITIONED BY (a)")) {
+                "CREATE TABLE default.parted (a double) PARTITIONED BY (a)")) {
             assertThatThrownBy(() -> spark.sql(statement), statement).hasMessageContaining("Cannot ");
         }
         assertThat(cluster.scan("kept")).isEqualTo(rows);

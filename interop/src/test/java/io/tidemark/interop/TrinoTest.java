@@ -15,12 +15,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.iceberg.DataFile;
@@ -293,6 +295,38 @@ class TrinoTest {
             cluster.nodes.servers().parallelStream().forEach(server -> cluster.nodes.restart(server.name()));
         }
         await().atMost(Duration.ofMinutes(1)).until(() -> readsLessForTheSameRows(query, "parcels"));
+    }
+
+    @Test
+    void oneDayOfAnOwnTableReadsAboutAsMuchAsOfAPartitionedIcebergTable() {
+        String rows =
+                "SELECT day * 5000 + n AS id, TIMESTAMP '2027-01-01 00:00:00.000000 UTC' + day * INTERVAL '1' DAY + n * INTERVAL '17' SECOND AS at, 's' || CAST(n % 7 AS varchar) AS status FROM UNNEST(sequence(0, 9)) AS d(day), UNNEST(sequence(1, 5000)) AS r(n)";
+        String query =
+                "SELECT status, count(*) FROM $T WHERE at >= TIMESTAMP '2027-01-04 00:00:00 UTC' AND at < TIMESTAMP '2027-01-05 00:00:00 UTC' GROUP BY status";
+        List.of("stock.db.days", "own.default.days")
+                .forEach(table ->
+                        trino.sql("CREATE TABLE " + table + " WITH (partitioning = ARRAY['day(at)']) AS " + rows));
+        Table own = cluster.client.table("days");
+        own.writer()
+                .write(
+                        "late",
+                        LongStream.range(0, 10)
+                                .mapToObj(day -> new Object[] {
+                                    -day, Instant.parse("2027-01-01T12:00:00Z").plus(Duration.ofDays(day)), "late"
+                                })
+                                .toList())
+                .instantOrThrow();
+        trino.sql("INSERT INTO stock.db.days SELECT * FROM own.default.days WHERE id <= 0");
+        List<List<String>> expected = rows(query, "stock.db.days");
+        var ofIceberg = trino.lastInput();
+
+        for (int compactions = 0; compactions < 2; compactions++) {
+            assertThat(rows(query, "own.default.days")).hasSize(8).isEqualTo(expected);
+
+            assertThat(trino.lastInput().rows()).isEqualTo(ofIceberg.rows());
+            assertThat(trino.lastInput().bytes()).isLessThan(2 * ofIceberg.bytes());
+            own.compact();
+        }
     }
 
     @Test
