@@ -25,7 +25,7 @@ public record Schema(
         @Since(Schema.LEVEL_OF_LATEST_BY) @JsonProperty("latestBy") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         int latestBy,
 
-        @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        @Since(6) @JsonProperty("partitionBy") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
         List<PartitionField> partitionBy) {
     public static final int LEVEL_OF_LATEST_BY = 6;
 
