@@ -167,7 +167,7 @@ final class Append {
                 && state.snapshots().subMap(after, false, through, true).values().stream()
                         .filter(snapshot -> !snapshot.compaction())
                         .flatMap(snapshot -> state.files().addedAt(snapshot.instant()).stream())
-                        .anyMatch(file -> file.source().binding().constants().isEmpty());
+                        .anyMatch(file -> file.source().binding().constants().isEmpty() && file.partition() == null);
     }
 
     private long firstBase(ClientFiles files) {
