@@ -14,6 +14,7 @@ import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
@@ -23,6 +24,7 @@ import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Tag;
@@ -175,6 +177,19 @@ class ReadThenAppendTest extends WithJavaCatalog {
         // It goes on though it has now seen that commit, so it checks nothing, and a busy table must not starve it.
         assertThat(attemptsIfEachIsOvertaken(table, "checked")).isEqualTo(2);
         assertThat(cluster.scan("checked")).containsOnlyOnce(List.of("2", "own"));
+    }
+
+    @Test
+    void aRetryThatHasPassedOnlyFilesWithPartitionsMayStillCheckItsRead() throws IOException {
+        Table table = catalog.buildTable(name("parted"), SCHEMA)
+                .withPartitionSpec(
+                        PartitionSpec.builderFor(SCHEMA).identity("v").build())
+                .create();
+        insert(table.newAppend(), table, 0);
+        // The writer has given its file the partition null.
+        scan(table.newScan().filter(Expressions.equal("v", "own")));
+
+        assertThatThrownBy(() -> attemptsIfEachIsOvertaken(table, "parted")).isInstanceOf(CommitFailedException.class);
     }
 
     @Test

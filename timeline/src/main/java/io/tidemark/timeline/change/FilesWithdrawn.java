@@ -16,7 +16,7 @@ import java.util.Objects;
  * cannot be answered exactly.
  *
  * @param successors by id, files that come back as they are now. Under a new id they are debt, so no entry outlives the
- *     order of rows that it was made from.
+ *     order of rows that it was made from. Their values may have changed too, so they have no partition.
  */
 public record FilesWithdrawn(List<Long> files, Map<Long, ParquetSource> successors) implements Change {
     /** Whether nothing but index entries refers to its rows by position. */
@@ -60,7 +60,7 @@ public record FilesWithdrawn(List<Long> files, Map<Long, ParquetSource> successo
                 draft.addFile(
                         new DataFile(
                                 draft.files.nextId(),
-                                found,
+                                found.inPartition(null),
                                 draft.instant,
                                 0,
                                 DataFile.NOT_REMOVED,

@@ -10,6 +10,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.format.run.Run;
+import io.tidemark.format.schema.Partition;
 import io.tidemark.timeline.Fixtures;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Ledger;
@@ -44,6 +45,16 @@ class StateMachineTest {
         record(new Cleaned(1, record(commit("c")), List.of(), List.of()));
         assertFails(ofPart, ErrorCode.EXPIRED);
         assertFails(ofFile, ErrorCode.EXPIRED);
+    }
+
+    @Test
+    void aFileThatWasWrittenAgainLosesItsPartition() {
+        record(commit("a"));
+        record(new FilesWithdrawn(
+                List.of(0L), Map.of(0L, Fixtures.file("a").inPartition(new Partition(List.of("1"))))));
+        assertThat(state.filesAt(state.instant()).map(file -> file.partition()))
+                .containsOnlyNulls()
+                .hasSize(1);
     }
 
     @Test
