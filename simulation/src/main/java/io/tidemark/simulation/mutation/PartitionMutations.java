@@ -51,7 +51,7 @@ final class PartitionMutations {
                     "Take the start of a range for one",
                     new Edit("PartitionFilter", ".filter(KeyRanges::allExact)", "")),
             new Mutation(
-                    "partition-debt",
+                    "partition-entries",
                     "A compaction's further outputs keep their entries",
                     "Give them those of the first",
                     new Edit("Compacted", "upserted), one.entries);", "upserted), entries);")));

@@ -49,7 +49,10 @@ class StateMachineTest {
 
     @Test
     void aFileThatWasWrittenAgainLosesItsPartition() {
-        record(commit("a"));
+        record(new Committed(
+                new Ledger.Claim("a", List.of(), List.of()),
+                List.of(new Part(Fixtures.file("a"), null, Map.of())),
+                true));
         record(new FilesWithdrawn(
                 List.of(0L), Map.of(0L, Fixtures.file("a").inPartition(new Partition(List.of("1"))))));
         assertThat(state.filesAt(state.instant()).map(file -> file.partition()))
