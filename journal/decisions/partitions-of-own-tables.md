@@ -59,12 +59,14 @@ For one of ten days, Trino read 5,001 rows from both tables. That was 21,467 byt
 
 - The new tests in `format`, `timeline`, `engine`, `node` and `cli`, `CommitBudgetTest`, `ReadThenAppendTest`, the new cases of `SparkTest` and `TrinoTest`, and `test_partitions.py`.
 - 240 seeds, a quarter of whose own tables have partitions. The eight `partition-` mutations were each caught within 120 seeds.
-- Error Prone, NullAway, `ArchitectureTest`, `SchemaTest`, `OpenApiTest` and `MutationsTest`. These and the seeds ran before the last few fixes and before two rebases. Nothing has been compiled since the second.
+- Error Prone, NullAway, `ArchitectureTest`, `SchemaTest`, `OpenApiTest` and `MutationsTest`. These and the seeds ran before the last few fixes, and all but the mutations before the work was rebased on 358e6bd0d.
 - The older tests of parts, compaction, cleanup, erasure, exports, incremental reads, Java's writes, and `StoredTableTest`, `StoredClusterTest` and `StoredLatestByTest`.
 
 **Known to fail:** 23 cases of `StockCatalogTest`. `refused-catalog-tests.properties` expects the old refusal of partitions, and they now stop at another: 7 at changing the spec, 9 at a sort order, 4 at `gc.enabled`, and 3 at a path that is not allowed. Update that list, and check the count in `docs/iceberg.md`.
 
 **To do next:**
+
+Main has the first of these commits in its history without their changes, so a plain rebase or merge drops the work. Cherry-pick all of them from 358e6bd0d on.
 
 1. Run the whole suite, `bin/check-python` with the client's new test, and the scripts of known bugs. Others may expect the old refusal too. `SparkTest`'s refused table now has a `double` partition, and that case has not been run.
 2. Every seed runs differently now. Run 3,000 and all mutations, of which `carry` has a new patch.
