@@ -59,6 +59,19 @@ class StartingLevelTest {
     }
 
     @Test
+    void aRestingTableRisesForOneWhoOnlyWatchesIt() {
+        Api held = cluster.start("both", "--feature-level", "" + FeatureLevel.LEAST);
+        held.createTable("awake", "", "n int").write("n\n1\n");
+        assertThat(held.createTable("resting", "", "n int").get("").ok().hasNonNull("sequencer"))
+                .isFalse();
+        cluster.stopAll();
+
+        Api table = cluster.start("both", "--level-delay-seconds", "1").table("resting");
+
+        Api.eventually().until(() -> table.get("").ok().get("feature_level").asInt() == FeatureLevel.NEWEST);
+    }
+
+    @Test
     void noNodeCanBeHeldBelowTheLeastLevel() {
         assertThatThrownBy(() -> cluster.start("both", "--feature-level", "4"))
                 .hasMessageContaining("Leave --feature-level out");

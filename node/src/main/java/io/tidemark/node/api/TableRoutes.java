@@ -36,7 +36,7 @@ record TableRoutes(NodeContext context, Server server, FileAccess access) {
         return List.of(
                 Route.json("GET", Paths.TABLES, Lane.CONTROL, this::list).hidingOtherTables(),
                 Route.json("POST", Paths.TABLES, Lane.CONTROL, this::create).hidingOtherTables(),
-                Route.json("GET", Paths.TABLE, Lane.CONTROL, exchange -> views().table(state(exchange))),
+                Route.json("GET", Paths.TABLE, Lane.CONTROL, this::describe),
                 Route.json("DELETE", Paths.TABLE, Lane.CONTROL, this::drop),
                 Route.json("POST", Paths.TABLE + "/columns", Lane.CONTROL, this::addColumn),
                 Route.json("GET", Paths.TABLE + "/timeline", Lane.CONTROL, this::timeline)
@@ -130,6 +130,12 @@ record TableRoutes(NodeContext context, Server server, FileAccess access) {
                 .map(table -> lake.filesAt(place, table))
                 .orElseGet(() -> new NewPartitions.NewFiles(lake.filesAt(place), List.of()));
         return found.unverified().isEmpty() ? Map.of("files", found.files()) : found;
+    }
+
+    private Object describe(Exchange exchange) {
+        TableState table = state(exchange);
+        server.wakeIfBehind(table);
+        return views().table(table);
     }
 
     private Views views() {

@@ -31,7 +31,7 @@ public final class Roster implements Membership {
     private final Map<String, Member> byHeader = new ConcurrentHashMap<>();
     private long listeningSinceNanos;
     private volatile long reviewedNanos;
-    private int storeLevel = FeatureLevel.LEAST;
+    private int highestAgreed = FeatureLevel.LEAST;
     private volatile int agreedLevel = FeatureLevel.LEAST;
     private volatile long smallestServerHeapBytes = Runtime.getRuntime().maxMemory();
     private volatile List<String> liveServers = List.of();
@@ -84,7 +84,8 @@ public final class Roster implements Membership {
                 .filter(NodeHeader::serves)
                 .mapToLong(NodeHeader::heapBytes)
                 .reduce(Runtime.getRuntime().maxMemory(), Math::min);
-        agreedLevel = listened ? lowestLevelHeard() : Math.min(storeLevel, lowestLevelHeard());
+        agreedLevel = listened ? lowestLevelHeard() : Math.min(highestAgreed, lowestLevelHeard());
+        highestAgreed = Math.max(highestAgreed, agreedLevel);
     }
 
     @Override
@@ -106,7 +107,7 @@ public final class Roster implements Membership {
 
     /** Takes a level that the store's nodes have agreed on before. */
     synchronized void startAt(int level) {
-        storeLevel = level;
+        highestAgreed = level;
         review();
     }
 

@@ -58,6 +58,14 @@ class RosterTest {
     }
 
     @Test
+    void aServersOwnPauseTakesNoAgreementBack() {
+        pass(60, NEW_SERVER);
+        seconds += 600;
+        pass(1);
+        assertThat(roster.agreedLevel()).isEqualTo(6);
+    }
+
+    @Test
     void aServerIsExpectedBackUntilAnotherHasTakenItsPlace() {
         pass(10, NEW_SERVER);
         pass(10);

@@ -244,6 +244,10 @@ final class HostedTable implements TableSource {
         return gate.passAt(() -> level, seen);
     }
 
+    void wakeIfBehind(TableState seen) {
+        gate.wakeIfBehind(seen);
+    }
+
     private TableState served(TableState seen) {
         TableState state = gate.pass(seen);
         if (state.header().dropped()) {

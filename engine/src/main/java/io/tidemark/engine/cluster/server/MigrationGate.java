@@ -42,6 +42,14 @@ record MigrationGate(Host host, HostedTable table) {
                 : host.node().scheduler().idle(() -> awaitLevel(level));
     }
 
+    /** Wakes a table that rests below the nodes' level, and does not wait for it. */
+    void wakeIfBehind(TableState seen) {
+        if (seen.leader().asleep()
+                && seen.header().level() < host.placement().membership().agreedLevel()) {
+            table.wakeRequest().callHome();
+        }
+    }
+
     private TableState awaitLevel(int level) {
         Scheduler scheduler = host.node().scheduler();
         long startNanos = scheduler.nanoTime();

@@ -465,6 +465,11 @@ public final class Server implements AutoCloseable {
         return tables.hosted(table.id()).atLevel(level, table);
     }
 
+    /** Whoever is shown a table's level may be waiting for it to rise, which that of a resting table does only once it is woken. */
+    public void wakeIfBehind(TableState table) {
+        tables.hosted(table.id()).wakeIfBehind(table);
+    }
+
     /** The feature level that a table would get now. */
     public int levelOfNewTables() {
         return host.placement().membership().agreedLevel();
