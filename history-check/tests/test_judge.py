@@ -373,6 +373,22 @@ class JudgeTest(unittest.TestCase):
             sample.faults += [Fault(LEVEL_RELEASED, 1, 2, ["s"])] * released
             self.assertEqual(broken, list(sample.verdict().violations))
 
+    def test_a_level_is_no_ground_for_a_refusal_once_the_nodes_have_had_time_to_agree(self) -> None:
+        refusal = {"error": "refused", "message": "This needs feature level 6"}
+        for faults, broken in (
+            ([(LEVEL_RELEASED, 1, 95)], []),
+            ([(LEVEL_RELEASED, 1, 2), ("freeze", 5, 95)], []),
+            ([(LEVEL_RELEASED, 1, 2), ("freeze", 20, 95)], [Promise.HONEST_ERRORS]),
+            ([(LEVEL_RELEASED, 1, 2)], [Promise.HONEST_ERRORS]),
+            ([], [Promise.HONEST_ERRORS]),
+        ):
+            sample = Sample()
+            sample.calls["listing"].reply["feature_level"] = 6
+            sample.add("ranked", "create_table", sample.calls["create"].request | {"latest_by": None}, refusal, {}, 409)
+            sample.calls["ranked"].start, sample.calls["ranked"].end = 100, 101
+            sample.faults += [Fault(kind, start, end, ["s"]) for kind, start, end in faults]
+            self.assertEqual(broken, list(sample.verdict().violations))
+
     def test_a_node_that_exits_by_itself_is_a_violation(self) -> None:
         sample = Sample()
         sample.faults.append(Fault("exited-unasked", 1, 1, ["s"]))

@@ -1,8 +1,9 @@
 """Judges the errors. The clients send only valid requests, and no stored object is harmed."""
 
-from ..record import NO_REPLY, Call
+from ..record import NO_REPLY, Call, Fault
 from .builds import Build
 from .commits import Commit
+from .levels import refusals_before_the_rise
 from .verdict import Promise, Verdict
 from .wipes import refusals_to_wipe
 
@@ -29,19 +30,19 @@ def judge_errors(
     calls: list[Call],
     commits: list[Commit],
     builds: list[Build],
+    faults: list[Fault],
     verdict: Verdict,
 ) -> None:
     promise = Promise.HONEST_ERRORS
     own_index = {call.line for build in builds for call in build.calls}
-    guarded = refusals_to_wipe(key, calls, commits)
+    grounded = refusals_to_wipe(key, calls, commits) | refusals_before_the_rise(calls, faults)
     for call in calls:
         # A lookup that waited while its index's name passed to another index may not fit that one.
         overtaken = call.kind == "lookup" and call.line not in own_index and call.error == "invalid"
         # Iceberg's protocol has errors of its own, which the judge of plans knows.
         if call.status != NO_REPLY and not overtaken and call.kind != "plan":
             possible = call.ok or call.error in _POSSIBLE.get(call.kind, set()) | {"unavailable"}
-            early = "latest_by" in call.request and "needs feature level" in call.reply.get("message", "")
-            verdict.require(promise, possible or early or call.line in guarded, call, call.reply if not call.ok else "")
+            verdict.require(promise, possible or call.line in grounded, call, call.reply if not call.ok else "")
 
     uploaded = {call.reply["part"]: call.start for call in calls if call.kind == "upload" and call.ok}
     for commit in commits:

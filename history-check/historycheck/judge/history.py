@@ -60,7 +60,7 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
         deleted = judge_deletions(definition, calls, commits, seen, verdict)
         judge_answers(definition, calls, commits, deleted, builds, verdict)
         judge_wipes(definition["key"], calls, commits, deleted, verdict)
-        judge_errors(definition["request_seconds"] - skew, definition["key"], calls, commits, builds, verdict)
+        judge_errors(definition["request_seconds"] - skew, definition["key"], calls, commits, builds, faults, verdict)
         judge_drops(calls, builds, seen, verdict)
         commits_by_level += judge_levels(calls, commits, faults, verdict)
         for build in builds:
