@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidemark</groupId>
     <artifactId>tidemark-connectors</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>tidemark-trino</artifactId>
   <description>Trino's Iceberg connector, with indexes. The plugin's folder is target/plugin.</description>

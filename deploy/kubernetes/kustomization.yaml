@@ -4,4 +4,4 @@ resources: [config.yaml, servers.yaml, workers.yaml]
 images:
   - name: tidemark
     newName: registry.example.com/tidemark
-    newTag: 0.5.0
+    newTag: 0.6.0

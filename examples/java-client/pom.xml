@@ -22,7 +22,7 @@
     <dependency>
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-client</artifactId>
-      <version>0.5.0</version>
+      <version>0.6.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -9,7 +9,7 @@ The same test failed over to such a bucket, and it used instants again (`t-ops/0
 
 **Cause.** All that we compared is copied along: names, inodes and times.
 
-**Fix.** Each node notes in the further stores where it uses the main one (`Whereabouts`). For a folder that is its machine and its place on its disk, and for a bucket its address. A newcomer bids only from a noted place, or if a noted address shows a mark that it has just written. The notes could not go into the owner's record, which earlier releases must read, nor into the main store, whose older backups would lack them. A further store that is reached by another endpoint no longer counts as a copy that came along, unless it shares that endpoint with the main store.
+**Fix.** Each node notes in the further stores where it uses the main one (`OwnerLocations`). For a folder that is its machine and its place on its disk, and for a bucket its address. A newcomer bids only from a noted place, or if a noted address shows a mark that it has just written. The notes could not go into the owner's record, which earlier releases must read, nor into the main store, whose older backups would lack them. A further store that is reached by another endpoint no longer counts as a copy that came along, unless it shares that endpoint with the main store.
 
 The main bucket has the same list of addresses for each era. A server at a new one begins an era, unless one of them leads to this very bucket or a running server proves to use it.
 

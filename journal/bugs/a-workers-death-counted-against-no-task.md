@@ -4,7 +4,7 @@
 
 **Cause.** The board gave a silent worker's tasks to the next, ahead of all others, and counted nothing.
 
-**Fix.** `Casualties` counts deaths for each task. From the third, it rests for 2, 8 and 32 s, and runs beside no other suspect, so that its innocent neighbours finish. At the sixth it fails with `too_large`, which fails a build.
+**Fix.** `WorkerDeaths` counts deaths for each task. From the third, it rests for 2, 8 and 32 s, and runs beside no other suspect, so that its innocent neighbours finish. At the sixth it fails with `too_large`, which fails a build.
 Jobs make a failed task anew, so its like in that table fail at once for ten minutes. Then one death is enough, and each ban is four times as long. A worker that returns under its name was only paused, and is not counted.
 
 **Options.** Failing at the third death would let ordinary restarts fail a build. Counting by kind of task alone would ban settling while workers are restarted in turn.

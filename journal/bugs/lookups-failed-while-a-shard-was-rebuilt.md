@@ -4,7 +4,7 @@
 
 **Cause.** We had [chosen that](../decisions/repairing-and-resuming-large-runs.md) with 30 billion rows in mind, but it applied from 4 million on.
 
-**Fix.** Once the damage is recorded, the lookup's `Detour` takes that run's files for debt. Lookups in other shards use the index as before.
+**Fix.** Once the damage is recorded, the lookup's `RunFallback` takes that run's files for debt. Lookups in other shards use the index as before.
 
 **What remains.** Beyond 250 million rows or 10,000 files the error stays, and names the shard. Each such lookup would do the work of the whole rebuild on one server.
 

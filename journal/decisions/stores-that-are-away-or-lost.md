@@ -26,7 +26,7 @@ A run that is already in a data store stayed there until it was merged, and is n
 
 ## Runs
 
-A lookup that fails on a run takes its files for debt in a private copy of the index, and goes on (`Detour`). After 10 s the sequencer records the same for everyone (`AbsentStores`).
+A lookup that fails on a run takes its files for debt in a private copy of the index, and goes on (`RunFallback`). After 10 s the sequencer records the same for everyone (`AbsentStores`).
 Twins of runs would double the writes of builds and merges, so I did not build them. The price: if a run and one of its files are both away, nobody can say what that file holds.
 A lookup by a secondary index must then fail, and so must one of an absent key. A single record key is still answered, since an upserted row is live only while no other is.
 My first version missed that the first search may find only an old version of the key, in a file that is away.

@@ -37,7 +37,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "tidemark",
         description = "Exact indexes for live Parquet tables on object storage.",
-        version = "tidemark 0.5.0",
+        version = "tidemark 0.6.0",
         mixinStandardHelpOptions = true,
         usageHelpWidth = 100,
         scope = ScopeType.INHERIT)

@@ -51,7 +51,7 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.KnownFolder;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.store.Recollection;
+import io.tidemark.store.RememberedStore;
 import io.tidemark.store.Reserve;
 import io.tidemark.store.Restarts;
 import io.tidemark.store.StoreProbe;
@@ -178,7 +178,7 @@ public final class Node implements AutoCloseable {
         storeWait.until(() -> BackupPlace.refuseToRunOn(cluster));
         storeWait.until(() -> cluster.acquire(() -> options.role.serves()
                 ? new Eras(cluster, scheduler).recollectionIn(options.notesDir())
-                : Recollection.NOT_KEPT));
+                : RememberedStore.NOT_KEPT));
         AtomicReference<BooleanSupplier> hasAServer = new AtomicReference<>(() -> false);
         cluster.keepRenewing(() -> options.role.serves()
                 || !Objects.requireNonNull(hasAServer.get()).getAsBoolean());

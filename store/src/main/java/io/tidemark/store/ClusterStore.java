@@ -139,8 +139,8 @@ public final class ClusterStore implements ObjectStore {
     }
 
     /** For a node, before any other use. Throws {@code invalid} if a store is another main store's. */
-    public void acquire(Supplier<Recollection> recollection) {
-        tenancies.consult(recollection);
+    public void acquire(Supplier<RememberedStore> remembered) {
+        tenancies.consult(remembered);
         if (health.hasFurtherStores()) {
             retirements.renew();
         }

@@ -117,13 +117,13 @@ public final class Eras {
     }
 
     /** @param dir a server's own folder, if it has one */
-    public Recollection recollectionIn(@Nullable Path dir) {
+    public RememberedStore recollectionIn(@Nullable Path dir) {
         return Optional.ofNullable(dir)
                         .flatMap(own -> noteOn(new FolderStore(own), headOfNotes()))
                         .filter(note -> !hasGoneBackFrom(note, latest()))
                         .isPresent()
-                ? Recollection.OF_THIS_STORE
-                : Recollection.NONE;
+                ? RememberedStore.OF_THIS_STORE
+                : RememberedStore.NONE;
     }
 
     private String headOfNotes() {

@@ -98,8 +98,8 @@ final class Tenancies {
     }
 
     /** For a node, before {@link #acquire}. It is asked only where the stores cannot tell an original from its copy. */
-    void consult(Supplier<Recollection> recollection) {
-        byAddress.values().forEach(tenancy -> tenancy.consult(recollection));
+    void consult(Supplier<RememberedStore> remembered) {
+        byAddress.values().forEach(tenancy -> tenancy.consult(remembered));
     }
 
     /** For a move, which must not be recorded while any store may still be refused. */

@@ -38,19 +38,19 @@ final class Tenancy {
     private final StorePlace further;
     private final Runnable checkClaim;
     private final OwnerRecords records;
-    private final Whereabouts whereabouts;
+    private final OwnerLocations ownerLocations;
     private final Scheduler scheduler;
     private volatile @Nullable Lease lease;
     private volatile @Nullable String loss;
     private volatile boolean offered;
-    private volatile Supplier<Recollection> recollection = () -> Recollection.NONE;
+    private volatile Supplier<RememberedStore> remembered = () -> RememberedStore.NONE;
 
     Tenancy(StorePlace main, StorePlace further, Runnable checkClaim, Scheduler scheduler) {
         this.main = main;
         this.further = further;
         this.checkClaim = checkClaim;
         this.records = new OwnerRecords(further.store());
-        this.whereabouts = new Whereabouts(main, further);
+        this.ownerLocations = new OwnerLocations(main, further);
         this.scheduler = scheduler;
     }
 
@@ -63,8 +63,8 @@ final class Tenancy {
         offered = true;
     }
 
-    void consult(Supplier<Recollection> ofThisNode) {
-        recollection = ofThisNode;
+    void consult(Supplier<RememberedStore> ofThisNode) {
+        remembered = ofThisNode;
     }
 
     /** Throws {@code invalid} if the store is another main store's. */
@@ -128,7 +128,7 @@ final class Tenancy {
     private Owner acquire() {
         Owner owner = becomeOwner();
         try {
-            whereabouts.note();
+            ownerLocations.note();
         } catch (TidemarkException e) {
             // A full store must still start.
             LOG.debug("Cannot note where the main store is: {}", e.getMessage());
@@ -155,7 +155,7 @@ final class Tenancy {
                 Optional<Owner> won = bid(listed, owner.get());
                 if (won.isPresent()) {
                     if (offered) {
-                        whereabouts.forget();
+                        ownerLocations.forget();
                     }
                     return won.get();
                 }
@@ -210,7 +210,7 @@ final class Tenancy {
         if (!answer.equals(owner)) {
             throw refuse(owner, "has nodes that are running at another endpoint", "stop those nodes");
         }
-        return switch (recollection.get()) {
+        return switch (remembered.get()) {
             case OF_THIS_STORE -> true;
             case NOT_KEPT ->
                 throw ErrorCode.UNAVAILABLE.error(
@@ -233,7 +233,7 @@ final class Tenancy {
     }
 
     private void requireRightToBid(Owner owner) {
-        // Another node of this main store may have won meanwhile, and left its own whereabouts.
+        // Another node of this main store may have won meanwhile, and noted its own location.
         if (!offered
                 && !standsFor(owner.main())
                 && !cameAlong(owner)
@@ -248,10 +248,10 @@ final class Tenancy {
     /** Whether this is the owner, or a restore in its place. */
     private boolean standsFor(StorePlace.Main owner) {
         if (!main.isFolder()) {
-            return hasReplaced(owner) || (main.seemsToBe(owner) && whereabouts.knowThisEndpoint());
+            return hasReplaced(owner) || (main.seemsToBe(owner) && ownerLocations.knowThisEndpoint());
         }
         return main.isTheFolderOf(owner)
-                || ((hasReplaced(owner) || main.seemsToBe(owner)) && !whereabouts.showAnotherFolder());
+                || ((hasReplaced(owner) || main.seemsToBe(owner)) && !ownerLocations.showAnotherFolder());
     }
 
     /** Another machine can have the same path, but it shares no folder with this one. */
@@ -266,7 +266,7 @@ final class Tenancy {
                 && StorePlace.shareAnEndpoint(main.fullAddress(), further.fullAddress());
         return main.isNamedLike(owner.main().address())
                 && !further.mayBeAt(owner.store())
-                && (inOneService || !whereabouts.knowTheFurtherStore());
+                && (inOneService || !ownerLocations.knowTheFurtherStore());
     }
 
     /** Empty if a record came in between, and all must be read again. */

@@ -384,14 +384,14 @@ class TenancyTest {
         new Tenancy(bucket("main", 1, sameBytesAndTimes), shared, () -> {}, clock).require();
 
         assertFails(ErrorCode.INVALID, "--take-stores", new Tenancy(elsewhere, shared, () -> {}, clock)::require);
-        new Whereabouts(elsewhere, shared).note();
+        new OwnerLocations(elsewhere, shared).note();
         new Tenancy(elsewhere, shared, () -> {}, clock).require();
     }
 
     @Test
     void aCopyAtTheEnvironmentsEndpointIsRefusedWhileAnOwnerWithNoRecordedEndpointRuns() {
         VagueOwner owner = new VagueOwner();
-        Tenancy copy = owner.successor(owner.copy(), Recollection.OF_THIS_STORE);
+        Tenancy copy = owner.successor(owner.copy(), RememberedStore.OF_THIS_STORE);
         duringABid = owner.running::renew;
 
         assertFails(ErrorCode.INVALID, "running at another endpoint", copy::require);
@@ -404,22 +404,23 @@ class TenancyTest {
         ObjectStore copy = owner.copy();
         duringABid = owner.running::renew;
 
-        owner.successor(owner.objects, Recollection.NONE).require();
+        owner.successor(owner.objects, RememberedStore.NONE).require();
 
         owner.running.renew();
         duringABid = () -> {};
-        assertFails(ErrorCode.INVALID, "--take-stores", owner.successor(copy, 2, Recollection.OF_THIS_STORE)::require);
+        assertFails(
+                ErrorCode.INVALID, "--take-stores", owner.successor(copy, 2, RememberedStore.OF_THIS_STORE)::require);
     }
 
     @Test
     void onceSuchAnOwnerHasStoppedOnlyAServerThatRemembersItCanTell() {
         VagueOwner owner = new VagueOwner();
 
-        assertFails(ErrorCode.INVALID, "may be a copy", owner.successor(owner.copy(), Recollection.NONE)::require);
-        Tenancy worker = owner.successor(owner.objects, Recollection.NOT_KEPT);
+        assertFails(ErrorCode.INVALID, "may be a copy", owner.successor(owner.copy(), RememberedStore.NONE)::require);
+        Tenancy worker = owner.successor(owner.objects, RememberedStore.NOT_KEPT);
         assertFails(ErrorCode.UNAVAILABLE, "until a server", worker::require);
 
-        owner.successor(owner.objects, Recollection.OF_THIS_STORE).require();
+        owner.successor(owner.objects, RememberedStore.OF_THIS_STORE).require();
         worker.require();
     }
 
@@ -447,16 +448,16 @@ class TenancyTest {
             };
         }
 
-        Tenancy successor(ObjectStore main, Recollection recollection) {
-            return successor(main, 1, recollection);
+        Tenancy successor(ObjectStore main, RememberedStore remembered) {
+            return successor(main, 1, remembered);
         }
 
-        Tenancy successor(ObjectStore main, int endpoint, Recollection recollection) {
+        Tenancy successor(ObjectStore main, int endpoint, RememberedStore remembered) {
             System.setProperty(
                     ENDPOINT_PROPERTY,
                     bucket("main", endpoint, main).address().getQuery().replace("endpoint=", ""));
             Tenancy tenancy = new Tenancy(new StorePlace(address, main, clock), shared, () -> {}, clock);
-            tenancy.consult(() -> recollection);
+            tenancy.consult(() -> remembered);
             return tenancy;
         }
     }

@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Iceberg takes it for its own handle. What it adds stays on the coordinator, and {@code EXPLAIN} prints its text. */
 public final class IndexedHandle extends IcebergTableHandle {
-    private final Wishes wishes;
+    private final OptimizerHints wishes;
 
     private final Prospect prospect;
     private volatile @Nullable String outcome;
 
-    IndexedHandle(IcebergTableHandle stock, Wishes wishes, Prospect prospect) {
+    IndexedHandle(IcebergTableHandle stock, OptimizerHints wishes, Prospect prospect) {
         super(
                 stock.getSchemaName(),
                 stock.getTableName(),
@@ -47,11 +47,11 @@ public final class IndexedHandle extends IcebergTableHandle {
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public static IndexedHandle onWorker(IcebergTableHandle stock) {
-        return new IndexedHandle(stock, Wishes.NONE, new Prospect.None("The coordinator plans"));
+        return new IndexedHandle(stock, OptimizerHints.NONE, new Prospect.None("The coordinator plans"));
     }
 
-    static Wishes wishesOf(ConnectorTableHandle table) {
-        return table instanceof IndexedHandle indexed ? indexed.wishes : Wishes.NONE;
+    static OptimizerHints wishesOf(ConnectorTableHandle table) {
+        return table instanceof IndexedHandle indexed ? indexed.wishes : OptimizerHints.NONE;
     }
 
     Prospect prospect() {

@@ -62,8 +62,8 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
     @Override
     public Optional<ConstraintApplicationResult<ConnectorTableHandle>> applyFilter(
             ConnectorSession session, ConnectorTableHandle table, Constraint constraint) {
-        Wishes before = IndexedHandle.wishesOf(table);
-        Wishes wishes = before.and(constraint);
+        OptimizerHints before = IndexedHandle.wishesOf(table);
+        OptimizerHints wishes = before.and(constraint);
         return super.applyFilter(session, table, constraint)
                 .or(() -> wishes.equals(before)
                         ? Optional.empty()
@@ -105,7 +105,7 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
             Map<String, ColumnHandle> assignments) {
         IcebergTableHandle handle = (IcebergTableHandle) table;
         SortOrder direction = order.getFirst().getSortOrder();
-        if (!IndexedHandle.wishesOf(table).equals(Wishes.NONE)
+        if (!IndexedHandle.wishesOf(table).equals(OptimizerHints.NONE)
                 || !handle.getEnforcedPredicate().isAll()
                 || !handle.getUnenforcedPredicate().isAll()
                 || !(assignments.get(order.getFirst().getName()) instanceof IcebergColumnHandle column)
@@ -116,7 +116,9 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
         FirstRows first = new FirstRows(
                 ColumnTerms.of(column).orElseThrow(), rows, !direction.isAscending(), direction.isNullsFirst());
         return Optional.of(new TopNApplicationResult<>(
-                indexed(session, table, new Wishes(TupleDomain.all(), Clauses.EVERY_ROW, first)), false, false));
+                indexed(session, table, new OptimizerHints(TupleDomain.all(), Clauses.EVERY_ROW, first)),
+                false,
+                false));
     }
 
     @Override
@@ -185,7 +187,8 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
                 .map(table -> new IndexesTable(name, () -> EngineTables.withIndexes(client, table, SqlIndexes::list)));
     }
 
-    private ConnectorTableHandle indexed(ConnectorSession session, ConnectorTableHandle derived, Wishes wishes) {
+    private ConnectorTableHandle indexed(
+            ConnectorSession session, ConnectorTableHandle derived, OptimizerHints wishes) {
         IcebergTableHandle handle = (IcebergTableHandle) derived;
         return new IndexedHandle(handle, wishes, prospect(session, handle));
     }

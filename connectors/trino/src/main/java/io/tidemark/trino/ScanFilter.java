@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param enforced holds for whole partitions, so Iceberg reads no other rows and Trino does not test it
  * @param tested is tested again by Trino
  * @param clause is tested again too
- * @param first see {@link Wishes}
+ * @param first see {@link OptimizerHints}
  */
 record ScanFilter(
         TupleDomain<IcebergColumnHandle> enforced,

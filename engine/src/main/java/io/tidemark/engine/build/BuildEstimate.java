@@ -69,7 +69,7 @@ public record BuildEstimate(long rows, long bytes, double seconds, long requests
                     + bytes * CORE_SECONDS_PER_INDEX_BYTE
                     + files.files() * CORE_SECONDS_PER_FILE;
             long taskRows = node.settings().taskRows();
-            int slots = Math.max(1, board.slotsOf(Enlisting.workersFor(files.rows(), files.files(), taskRows)));
+            int slots = Math.max(1, board.slotsOf(WorkersWanted.workersFor(files.rows(), files.files(), taskRows)));
             double unlimited = node.store().distance().near()
                     ? SECONDS_OF_STEPS + coreSeconds / slots
                     : SECONDS_OF_STEPS_WITH_A_DISTANT_STORE

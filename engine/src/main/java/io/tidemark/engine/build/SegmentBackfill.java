@@ -78,7 +78,7 @@ final class SegmentBackfill {
             footers.place(file);
         });
         long rows = files.total();
-        TaskGroup group = sizes(rows).sortingGroup().onAtMost(Enlisting.workersFor(term));
+        TaskGroup group = sizes(rows).sortingGroup().onAtMost(WorkersWanted.workersFor(term));
         Map<Long, Supplier<CompletableFuture<Segment.Piece>>> sorts = passes.inTurn(() -> offer(segment, files, group));
         offered.run();
         passes.awaitExpected();
@@ -137,7 +137,7 @@ final class SegmentBackfill {
     }
 
     private Sizes sizes(long segmentRows) {
-        return Sizes.of(segmentRows, term, Enlisting.workersFor(term), pacer.rowsPerSecond());
+        return Sizes.of(segmentRows, term, WorkersWanted.workersFor(term), pacer.rowsPerSecond());
     }
 
     private List<Gap> unsorted(Segment segment, FileRows files) {
@@ -175,7 +175,7 @@ final class SegmentBackfill {
                     + retainedRows(
                             segment.toId(),
                             term.state().index(index.id()).plan().fileIds());
-            int slots = term.board().slotsOf(Enlisting.workersFor(term));
+            int slots = term.board().slotsOf(WorkersWanted.workersFor(term));
             long pieceRows = sizes.pieceRows(segmentRows, allRows);
             boolean requestsBind = !term.node().store().distance().near() && pacer.rowsPerSecond() == 0;
             this.fronts = requestsBind ? Math.max(1, slots / SLOTS_PER_FRONT) : 1;

@@ -94,7 +94,7 @@ record SegmentMerge(
         RangeTasks tasks = large
                 ? ofClippings(pieces, cuts.points(), wanted, keepers, receipts)
                 : ofWholePieces(pieces, cuts.points(), wanted, keepers);
-        int workers = Enlisting.workersFor(term);
+        int workers = WorkersWanted.workersFor(term);
         TaskGroup group = Sizes.of(rows, term, workers, 0).mergingGroup().onAtMost(workers);
         for (int place : places) {
             CompletableFuture<List<Shard>> result = Objects.requireNonNull(merged.get(wanted.get(place)));
@@ -153,7 +153,7 @@ record SegmentMerge(
                 .mapToLong(source -> source.address().directoryLength())
                 .sum();
         double bytesPerTask = Math.min(MOST_DIRECTORY_BYTES_PER_TASK, bytes / LEAST_CLIPPING_TASKS);
-        TaskGroup clipping = new TaskGroup(Lane.BUILD, true).onAtMost(Enlisting.workersFor(term));
+        TaskGroup clipping = new TaskGroup(Lane.BUILD, true).onAtMost(WorkersWanted.workersFor(term));
         List<CompletableFuture<ClipPieces.Written>> running =
                 Groups.packed(sources, source -> source.address().directoryLength() / bytesPerTask).stream()
                         .map(some -> job.run(

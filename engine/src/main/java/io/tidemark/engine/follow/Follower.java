@@ -88,7 +88,7 @@ public final class Follower {
     private final OutdatedSnapshots outdated;
     private final ReadsAhead reads;
     private final FileRoom room;
-    private final Rhythm rhythm;
+    private final CommitFrequency frequency;
     private final BooleanSupplier hasName;
     private final AtomicBoolean started = new AtomicBoolean();
     private volatile @Nullable FollowingBegun beginning;
@@ -121,7 +121,7 @@ public final class Follower {
     /** @param hasName a table whose creation was cut short is nobody's, and follows nothing by itself */
     public Follower(Term term, FileRoom room, BooleanSupplier hasName) {
         this.hasName = hasName;
-        this.rhythm = new Rhythm(
+        this.frequency = new CommitFrequency(
                 term.scheduler(), term.settings(), term.state().following() == null ? TableState.UNBORN : term.state());
         this.room = room;
         this.reusedNames = new ReusedNames(term);
@@ -152,7 +152,8 @@ public final class Follower {
 
     /** A read's look counts as one. */
     private Duration untilNextPoll() {
-        return rhythm.gapOfLooks()
+        return frequency
+                .gapOfLooks()
                 .multipliedBy(lookFailed ? GAPS_AFTER_A_FAILED_LOOK : 1)
                 .minus(term.scheduler().since(polledNanos));
     }
@@ -170,12 +171,12 @@ public final class Follower {
 
     /** Whether nothing is left to do, and no commit is likely to come soon. It makes no request. */
     public boolean mayRest() {
-        Duration quiet = rhythm.quiet();
+        Duration quiet = frequency.quiet();
         boolean indexing = term.state().indexes().values().stream()
                 .anyMatch(index -> !index.coverage().debt().isEmpty());
         return unnamed
                 || (reached != null
-                        && !rhythm.isBusy()
+                        && !frequency.isBusy()
                         && quiet.toMillis()
                                 >= (indexing
                                         ? term.settings().upkeepMillis()
@@ -419,7 +420,7 @@ public final class Follower {
             outcome = followAndReport();
             return outcome;
         } finally {
-            rhythm.note(term.state());
+            frequency.note(term.state());
             reached = outcome;
             polledNanos = term.scheduler().nanoTime();
         }

@@ -100,11 +100,12 @@ public final class PinnedRead {
             return lookUp(probe, at(after), false, columns, limit);
         }
         List<Probe> probes = search.probes().toList();
-        Map<Long, Detour> detours = new TreeMap<>();
+        Map<Long, RunFallback> detours = new TreeMap<>();
         for (Probe probe : probes) {
             trace.searched(probe.index().name());
             checkUnits(probe.index().spec().terms().sources());
-            detours.put(probe.index().id(), new Detour(reader.context().store().health()));
+            detours.put(
+                    probe.index().id(), new RunFallback(reader.context().store().health()));
         }
         return open(probes, columns, after, new ResumingRows.Query() {
             @Override
@@ -131,7 +132,7 @@ public final class PinnedRead {
 
             @Override
             public boolean avoidsFromNowOn(TidemarkException failure) {
-                return detours.values().stream().anyMatch(detour -> detour.avoidsFromNowOn(failure));
+                return detours.values().stream().anyMatch(fallback -> fallback.avoidsFromNowOn(failure));
             }
         });
     }

@@ -366,7 +366,7 @@ public final class TableReader {
     private ResumingRows resuming(
             TableState state, Question question, long limit, KeptFetches fetches, ReadTrace trace) {
         ResumingRows.Query query = new ResumingRows.Query() {
-            private final Detour detour = new Detour(readers.store().health());
+            private final RunFallback fallback = new RunFallback(readers.store().health());
             private boolean mayStandIn = true;
             private boolean stoodIn;
 
@@ -388,8 +388,8 @@ public final class TableReader {
                 return rows(
                         question,
                         judged,
-                        detour.around(view.state(), searched),
-                        detour,
+                        fallback.around(view.state(), searched),
+                        fallback,
                         after,
                         limit,
                         fetches,
@@ -399,7 +399,7 @@ public final class TableReader {
 
             @Override
             public boolean avoidsFromNowOn(TidemarkException failure) {
-                return detour.avoidsFromNowOn(failure);
+                return fallback.avoidsFromNowOn(failure);
             }
 
             @Override
@@ -549,7 +549,7 @@ public final class TableReader {
             Question question,
             TableView view,
             Index searched,
-            Detour detour,
+            RunFallback fallback,
             PageToken place,
             long limit,
             KeptFetches fetches,
@@ -593,7 +593,7 @@ public final class TableReader {
             TableView settled = views.at(views.settled(view.state(), view.instant(), false), view.instant());
             return Lookup.rows(
                     settled,
-                    finder(settled, question, detour, trace),
+                    finder(settled, question, fallback, trace),
                     fetcher(settled, question, fetches, room, trace),
                     trace,
                     after,
@@ -679,10 +679,10 @@ public final class TableReader {
         return new ReadAhead(readers.scheduler(), 0, lookup);
     }
 
-    private static CandidateFinder finder(TableView view, Question question, Detour detour, ReadTrace trace) {
+    private static CandidateFinder finder(TableView view, Question question, RunFallback fallback, ReadTrace trace) {
         return new CandidateFinder(
                 view,
-                detour.around(
+                fallback.around(
                         view.state(), ready(view.state().index(question.index().id()))),
                 question.ranges(),
                 question.files(),

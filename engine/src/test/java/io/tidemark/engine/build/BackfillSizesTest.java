@@ -46,9 +46,10 @@ class BackfillSizesTest {
 
     @Test
     void aBuildIsWorthAWorkerForEachEightMillionRowsUntilTheirCallsOutweighThat() {
-        assertThat(Enlisting.workersFor(1_000_000, 10, TASK_ROWS)).isEqualTo(4);
-        assertThat(Enlisting.workersFor(1_000_000_000, 7_630, TASK_ROWS)).isBetween(100, 150);
-        assertThat(Enlisting.workersFor(30_000_000_000L, 240_000, TASK_ROWS)).isBetween(1000, 1100);
+        assertThat(WorkersWanted.workersFor(1_000_000, 10, TASK_ROWS)).isEqualTo(4);
+        assertThat(WorkersWanted.workersFor(1_000_000_000, 7_630, TASK_ROWS)).isBetween(100, 150);
+        assertThat(WorkersWanted.workersFor(30_000_000_000L, 240_000, TASK_ROWS))
+                .isBetween(1000, 1100);
     }
 
     @Test

@@ -4,7 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Transport;
-import io.tidemark.engine.cluster.identity.Acquaintances;
+import io.tidemark.engine.cluster.identity.PeerIntroductions;
 import io.tidemark.engine.cluster.identity.Proofs;
 import io.tidemark.node.access.Tokens;
 import java.io.DataInputStream;
@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
  * Carries the engine's messages to other nodes' {@link #route}. A call runs wholly on its caller's thread: hand-offs
  * between threads cost several times as much as the call itself, and far more on a busy machine.
  */
-public final class HttpTransport implements Transport, Acquaintances.Wire, AutoCloseable {
+public final class HttpTransport implements Transport, PeerIntroductions.Wire, AutoCloseable {
     /** Describes the calling node. */
     public static final String CARD_HEADER = "Tidemark-Node";
 
@@ -82,7 +82,7 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
             1, Thread.ofPlatform().name("call-deadlines").daemon().factory());
 
     private volatile Optional<String> nodeHeader = Optional.empty();
-    private volatile @Nullable Acquaintances acquaintances;
+    private volatile @Nullable PeerIntroductions introductions;
 
     public HttpTransport(Security security) {
         PoolingHttpClientConnectionManagerBuilder pool = PoolingHttpClientConnectionManagerBuilder.create()
@@ -101,7 +101,7 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
 
     /** From now on, only the nodes of the store of these proofs get any message. */
     public void keepToNodesOf(Proofs proofs, Scheduler scheduler) {
-        acquaintances = new Acquaintances(proofs, this, scheduler);
+        introductions = new PeerIntroductions(proofs, this, scheduler);
     }
 
     /** The receiving end. */
@@ -128,13 +128,13 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
 
     @Override
     public byte[] askWorker(String url, byte[] message, Duration timeout) {
-        return acquaintances instanceof Acquaintances known
+        return introductions instanceof PeerIntroductions known
                 ? known.askForPieces(url, timeout, withPass(url, WORKER_PATH, message))
                 : call(url, WORKER_PATH, message, timeout);
     }
 
     public byte[] call(String url, String path, byte[] message, Duration timeout) {
-        return acquaintances instanceof Acquaintances known
+        return introductions instanceof PeerIntroductions known
                 ? known.call(url, timeout, withPass(url, path, message))
                 : send(url, post(url + path, message), timeout);
     }
@@ -166,7 +166,7 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
     public boolean healthy(String url, Duration timeout) {
         try {
             get(url, "/health", timeout);
-            if (acquaintances != null) {
+            if (introductions != null) {
                 call(url, GREETING_PATH, new byte[0], timeout);
             }
             return true;
@@ -181,7 +181,7 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
         client.close(CloseMode.IMMEDIATE);
     }
 
-    private Acquaintances.Call withPass(String url, String path, byte[] message) {
+    private PeerIntroductions.Call withPass(String url, String path, byte[] message) {
         return (pass, timeout) ->
                 send(url, post(url + path + "?" + PASS + "=" + pass, message), timeout, Set.of(HttpStatus.SC_CONFLICT));
     }

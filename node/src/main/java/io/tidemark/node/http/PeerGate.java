@@ -2,7 +2,7 @@ package io.tidemark.node.http;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
-import io.tidemark.engine.cluster.identity.Doorkeeper;
+import io.tidemark.engine.cluster.identity.PeerAuthenticator;
 import io.tidemark.engine.cluster.identity.Proofs;
 import java.util.List;
 import java.util.function.Predicate;
@@ -12,10 +12,10 @@ import java.util.stream.Stream;
 public final class PeerGate {
     private static final int LONGEST_INTRODUCTION = 4096;
 
-    private final Doorkeeper doorkeeper;
+    private final PeerAuthenticator authenticator;
 
     public PeerGate(Proofs proofs, String url, Scheduler scheduler) {
-        this.doorkeeper = new Doorkeeper(proofs, url, scheduler);
+        this.authenticator = new PeerAuthenticator(proofs, url, scheduler);
     }
 
     /** The same routes, and one for introductions. */
@@ -28,7 +28,7 @@ public final class PeerGate {
 
     /** Its caller has proved nothing yet, so it does not get the limit of a node's messages. */
     private Route introductions() {
-        Route route = HttpTransport.route(HttpTransport.INTRODUCTION_PATH, doorkeeper::answer);
+        Route route = HttpTransport.route(HttpTransport.INTRODUCTION_PATH, authenticator::answer);
         return route.running(exchange -> {
             if (exchange.header("Content-Length").map(Long::parseLong).orElse(Long.MAX_VALUE) > LONGEST_INTRODUCTION) {
                 Protocol.check(exchange.header(Protocol.HEADER), exchange.clientAddress());
@@ -41,7 +41,7 @@ public final class PeerGate {
 
     private Route guarded(Route route) {
         Predicate<String> admits =
-                route.path().equals(HttpTransport.WORKER_PATH) ? doorkeeper::admitsToPieces : doorkeeper::admits;
+                route.path().equals(HttpTransport.WORKER_PATH) ? authenticator::admitsToPieces : authenticator::admits;
         return route.withQuery(HttpTransport.PASS).running(exchange -> {
             if (exchange.query(HttpTransport.PASS).filter(admits).isEmpty()) {
                 Protocol.check(exchange.header(Protocol.HEADER), exchange.clientAddress());

@@ -4,7 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.cluster.identity.Acquaintances;
+import io.tidemark.engine.cluster.identity.PeerIntroductions;
 import io.tidemark.engine.cluster.identity.Proofs;
 import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.node.http.HttpTransport;
@@ -24,13 +24,13 @@ public final class OlderServers {
     private final HttpTransport transport;
     private final Scheduler scheduler;
     private final ServerDirectory directory;
-    private final Acquaintances ofAnyRelease;
+    private final PeerIntroductions ofAnyRelease;
 
     public OlderServers(HttpTransport transport, Scheduler scheduler, ObjectStore store, Proofs proofs) {
         this.transport = transport;
         this.scheduler = scheduler;
         this.directory = new ServerDirectory(store);
-        this.ofAnyRelease = new Acquaintances(proofs, transport::introduceToAnyRelease, scheduler);
+        this.ofAnyRelease = new PeerIntroductions(proofs, transport::introduceToAnyRelease, scheduler);
     }
 
     /** Call it before the node enters the directory, takes a task or touches a table. */

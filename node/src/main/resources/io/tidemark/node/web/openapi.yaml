@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Tidemark
-  version: 0.5.0
+  version: 0.6.0
   description: >-
     Exact indexes for live Parquet tables on object storage. Any server answers any request. The routes below /iceberg
     follow Iceberg's own description of the REST catalog.

@@ -3,7 +3,7 @@ package io.tidemark.simulation.cluster;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.cluster.identity.Doorkeeper;
+import io.tidemark.engine.cluster.identity.PeerAuthenticator;
 import io.tidemark.engine.cluster.identity.Proofs;
 import io.tidemark.engine.cluster.panel.Panelist;
 import io.tidemark.engine.cluster.server.Membership;
@@ -14,7 +14,7 @@ import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.store.ClusterStore;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.store.Recollection;
+import io.tidemark.store.RememberedStore;
 import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -41,7 +41,7 @@ public final class Machine {
     private @Nullable Server server;
     private @Nullable Worker worker;
     private @Nullable UnaryOperator<byte[]> calls;
-    private @Nullable Doorkeeper doorkeeper;
+    private @Nullable PeerAuthenticator authenticator;
     private Runnable shutdown = () -> {};
     private final Map<String, Long> checkedInstants = new HashMap<>();
 
@@ -95,22 +95,22 @@ public final class Machine {
     }
 
     CompletableFuture<byte[]> receiveIntroduction(byte[] message) {
-        return receive(doorkeeper, (listening, host) -> listening.answer(message));
+        return receive(authenticator, (listening, host) -> listening.answer(message));
     }
 
     CompletableFuture<Optional<byte[]>> receiveAsServer(String pass, byte[] message) {
         return receive(
-                calls, (listening, host) -> ifAdmitted(door -> door.admits(pass), () -> listening.apply(message)));
+                calls, (listening, host) -> ifAdmitted(peers -> peers.admits(pass), () -> listening.apply(message)));
     }
 
     CompletableFuture<Optional<byte[]>> receiveAsWorker(String pass, byte[] message) {
         return receive(
                 worker,
-                (listening, host) -> ifAdmitted(door -> door.admitsToPieces(pass), () -> listening.handle(message)));
+                (listening, host) -> ifAdmitted(peers -> peers.admitsToPieces(pass), () -> listening.handle(message)));
     }
 
-    private Optional<byte[]> ifAdmitted(Predicate<Doorkeeper> admits, Supplier<byte[]> reply) {
-        return doorkeeper != null && admits.test(doorkeeper) ? Optional.of(reply.get()) : Optional.empty();
+    private Optional<byte[]> ifAdmitted(Predicate<PeerAuthenticator> admits, Supplier<byte[]> reply) {
+        return authenticator != null && admits.test(authenticator) ? Optional.of(reply.get()) : Optional.empty();
     }
 
     private <N, T> CompletableFuture<T> receive(@Nullable N listening, BiFunction<N, Scheduler, T> request) {
@@ -124,7 +124,7 @@ public final class Machine {
         ObjectStore plain = cluster.storeOf(process);
         ObjectStore store = cluster.asANodeSees(plain, oddity);
         Proofs proofs = new Proofs(store, process);
-        doorkeeper = new Doorkeeper(proofs, name, process);
+        authenticator = new PeerAuthenticator(proofs, name, process);
         NodeContext node = cluster.contextOf(process, oddity, store, proofs);
         Runnable start;
         if (workerSlots == 0) {
@@ -161,7 +161,7 @@ public final class Machine {
         }
         process.launch(() -> {
             if (plain instanceof ClusterStore several) {
-                while (!Client.succeeds(() -> several.acquire(() -> Recollection.NONE))) {
+                while (!Client.succeeds(() -> several.acquire(() -> RememberedStore.NONE))) {
                     node.scheduler().sleep(START_RETRY);
                 }
                 several.keepRenewing(() -> workerSlots == 0 || !proofs.hasAServer());

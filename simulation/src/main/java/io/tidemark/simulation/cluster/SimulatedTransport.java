@@ -1,7 +1,7 @@
 package io.tidemark.simulation.cluster;
 
 import io.tidemark.engine.Transport;
-import io.tidemark.engine.cluster.identity.Acquaintances;
+import io.tidemark.engine.cluster.identity.PeerIntroductions;
 import io.tidemark.engine.cluster.identity.Proofs;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Network;
@@ -11,12 +11,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** One process's calls to other nodes, with the product's own introductions. */
-final class SimulatedTransport implements Transport, Acquaintances.Wire {
+final class SimulatedTransport implements Transport, PeerIntroductions.Wire {
     private final SimulatedProcess process;
     private final Oddity oddity;
     private final Network network;
     private final Function<String, Machine> machines;
-    private final Acquaintances acquaintances;
+    private final PeerIntroductions introductions;
 
     SimulatedTransport(
             SimulatedProcess process,
@@ -28,14 +28,14 @@ final class SimulatedTransport implements Transport, Acquaintances.Wire {
         this.oddity = oddity;
         this.network = network;
         this.machines = machines;
-        this.acquaintances = new Acquaintances(proofs, this, process);
+        this.introductions = new PeerIntroductions(proofs, this, process);
     }
 
     @Override
     public byte[] call(String url, byte[] message, Duration timeout) {
         return oddity.hear(
                 message,
-                acquaintances.call(
+                introductions.call(
                         url,
                         timeout,
                         (pass, left) -> send(url, "message", left, machine -> machine.receiveAsServer(pass, message))));
@@ -43,7 +43,7 @@ final class SimulatedTransport implements Transport, Acquaintances.Wire {
 
     @Override
     public byte[] askWorker(String url, byte[] message, Duration timeout) {
-        return acquaintances.askForPieces(
+        return introductions.askForPieces(
                 url,
                 timeout,
                 (pass, left) -> send(url, "piece", left, machine -> machine.receiveAsWorker(pass, message)));

@@ -52,7 +52,7 @@ final class Mutations {
                     "An overdue log put counts only once one of its copies is answered",
                     "Take it for won",
                     new Edit(
-                            "Insistence",
+                            "RequestRepeater",
                             "first = first.applyToEither(scheduler.fork(request), answer -> answer);",
                             "first = CompletableFuture.completedFuture((Optional<T>) Optional.of(true));")),
             new Mutation(
@@ -263,7 +263,7 @@ final class Mutations {
                     "foreign-worker",
                     "A node deals only with those whose new proof it finds in its own store",
                     "Give any caller a pass",
-                    new Edit("Doorkeeper", "!proof.isEmpty() && proofs.has(proof)", "!proof.isEmpty()")),
+                    new Edit("PeerAuthenticator", "!proof.isEmpty() && proofs.has(proof)", "!proof.isEmpty()")),
             new Mutation(
                     "own-receipts",
                     "A merge takes only the receipts of its own cuts",

@@ -66,13 +66,13 @@ final class ScriptedMutations {
                             "owner-folder",
                             "A main folder on another machine or volume is a copy",
                             "Go by its path",
-                            new Edit("Tenancy", "!whereabouts.showAnotherFolder()", "true"))
+                            new Edit("Tenancy", "!ownerLocations.showAnotherFolder()", "true"))
                     .shownBy("TenancyTest#nor*"),
             new Mutation(
                             "owner-endpoint",
                             "A main bucket at an unknown endpoint is a copy",
                             "Go by its name",
-                            new Edit("Tenancy", "whereabouts.knowThisEndpoint()", "true"))
+                            new Edit("Tenancy", "ownerLocations.knowThisEndpoint()", "true"))
                     .shownBy("TenancyTest#nor*"),
             new Mutation(
                             "owner-vague",

@@ -570,7 +570,7 @@ class TermsTest {
 
         private Server(Supplier<CompletableFuture<Optional<Vouch>>> word) {
             super(objects);
-            timeline = new Timeline(new TableLog(this, "t"), scheduler, _ -> {}, new Timeline.Herald() {
+            timeline = new Timeline(new TableLog(this, "t"), scheduler, _ -> {}, new Timeline.SlotListener() {
                 @Override
                 public CompletableFuture<Optional<Vouch>> askSequencer(Head from) {
                     return word.get();

@@ -165,8 +165,8 @@ public final class LossCheck {
     }
 
     /** For a sequencer, as {@link #lookAtAll}. */
-    public LongSupplier askHighestWitnessed(Insistence insistence) {
-        return lookAtAll(insistence, Witness::highest);
+    public LongSupplier askHighestWitnessed(RequestRepeater repeater) {
+        return lookAtAll(repeater, Witness::highest);
     }
 
     /** For a reader, as {@link #lookAtAll}. Starts to ask, unless it has seen the end lately. */
@@ -174,7 +174,7 @@ public final class LossCheck {
         if (!isAfterAGap()) {
             return () -> {};
         }
-        LongSupplier look = lookAtAll(new Insistence(scheduler, new CompletableFuture<>()), this::ask);
+        LongSupplier look = lookAtAll(new RequestRepeater(scheduler, new CompletableFuture<>()), this::ask);
         return () -> {
             var _ = look.getAsLong();
         };
@@ -184,9 +184,9 @@ public final class LossCheck {
      * The witness in the log's own store must answer, so an overdue look gets another beside it. One in another store only shows
      * that the log's store has lost every record, and is not waited for long.
      */
-    private LongSupplier lookAtAll(Insistence insistence, ToLongFunction<Witness> look) {
+    private LongSupplier lookAtAll(RequestRepeater repeater, ToLongFunction<Witness> look) {
         CompletableFuture<Optional<Long>> near = scheduler.fork(() ->
-                insistence.firstAnswer(Insistence.OVERDUE, () -> Optional.of(look.applyAsLong(log.nearWitness()))));
+                repeater.firstAnswer(RequestRepeater.OVERDUE, () -> Optional.of(look.applyAsLong(log.nearWitness()))));
         CompletableFuture<Long> far = separateStore
                 ? scheduler.fork(() -> look.applyAsLong(log.witness()))
                 : CompletableFuture.completedFuture(0L);

@@ -440,7 +440,7 @@ public final class Sequencer implements AutoCloseable {
     }
 
     private boolean isTheEnd() {
-        return new Insistence(scheduler, ended)
+        return new RequestRepeater(scheduler, ended)
                 .promptly(() -> Optional.of(timeline.fresh().slot() == head.slot()));
     }
 

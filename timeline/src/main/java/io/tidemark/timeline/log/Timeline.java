@@ -37,12 +37,12 @@ public final class Timeline {
     private static final int MOST_SIGHTINGS = 4;
 
     /** Hears of a new slot two requests before it is confirmed, and so also of one that is no part of the history. */
-    public interface Lookout {
+    public interface PreviewListener {
         void sighted(Supplier<List<Change>> unconfirmed);
     }
 
     /** Lets other servers learn of a slot before this one shows it to anyone. */
-    public interface Herald {
+    public interface SlotListener {
         /** Begins to tell of a slot that is in the store. Running the result waits until that is done. */
         default Runnable announce(long slot) {
             return () -> {};
@@ -61,8 +61,8 @@ public final class Timeline {
     }
 
     private final TableLog log;
-    private final Herald herald;
-    private final Lookout lookout;
+    private final SlotListener slotListener;
+    private final PreviewListener previewListener;
     private final Scheduler scheduler;
     private final LossCheck losses;
     private final View view = new View();
@@ -87,14 +87,14 @@ public final class Timeline {
         this(log, scheduler, unconfirmed -> {});
     }
 
-    public Timeline(TableLog log, Scheduler scheduler, Lookout lookout) {
-        this(log, scheduler, lookout, new Herald() {});
+    public Timeline(TableLog log, Scheduler scheduler, PreviewListener previewListener) {
+        this(log, scheduler, previewListener, new SlotListener() {});
     }
 
-    public Timeline(TableLog log, Scheduler scheduler, Lookout lookout, Herald herald) {
-        this.herald = herald;
+    public Timeline(TableLog log, Scheduler scheduler, PreviewListener previewListener, SlotListener slotListener) {
+        this.slotListener = slotListener;
         this.log = log;
-        this.lookout = lookout;
+        this.previewListener = previewListener;
         this.scheduler = scheduler;
         this.losses = new LossCheck(log, scheduler);
         this.terms = new TermReader(log, view, losses, scheduler);
@@ -252,9 +252,9 @@ public final class Timeline {
     void tellOthers(Head durable, byte[] batch) {
         if (durable.state().leader().epoch() != head.state().leader().epoch()) {
             view.announce(durable.slot()).run();
-            herald.fenced(durable.slot());
+            slotListener.fenced(durable.slot());
         }
-        herald.published(durable, batch);
+        slotListener.published(durable, batch);
     }
 
     Head publish(Head durable) {
@@ -336,7 +336,7 @@ public final class Timeline {
 
         @Override
         public CompletableFuture<Optional<Vouch>> askSequencer(Head from, boolean evenIfRemote) {
-            return own.get() != null || !evenIfRemote ? vouch() : herald.askSequencer(from);
+            return own.get() != null || !evenIfRemote ? vouch() : slotListener.askSequencer(from);
         }
 
         @Override
@@ -345,7 +345,7 @@ public final class Timeline {
                 long slot = after + 1 + i;
                 byte[] batch = batches.get(i);
                 if (sighted.getAndAccumulate(slot, Math::max) < slot) {
-                    lookout.sighted(
+                    previewListener.sighted(
                             () -> TableLog.decode(batch, log.describe(slot)).changes());
                 }
             }
@@ -354,7 +354,7 @@ public final class Timeline {
         /** What a reader finds in the store may not be published yet, and no later read may go back on it. */
         @Override
         public Runnable announce(long slot) {
-            return slot > head.slot() ? herald.announce(slot) : () -> {};
+            return slot > head.slot() ? slotListener.announce(slot) : () -> {};
         }
 
         @Override

@@ -114,7 +114,7 @@ class LogTest {
     void otherServersCanLearnOfABatchBeforeAnyCommandSeesIt() {
         AtomicReference<Sequencer> sequencer = new AtomicReference<>();
         List<Long> seenBeforeTelling = new ArrayList<>();
-        Timeline timeline = new Timeline(new TableLog(store, "t1"), scheduler, _ -> {}, new Timeline.Herald() {
+        Timeline timeline = new Timeline(new TableLog(store, "t1"), scheduler, _ -> {}, new Timeline.SlotListener() {
             @Override
             public void published(Head head, byte[] batch) {
                 if (sequencer.get() instanceof Sequencer leading) {
@@ -237,7 +237,7 @@ class LogTest {
     }
 
     @Test
-    void aLookoutHearsOfACommitOnceAndBeforeAnyReadSeesIt() {
+    void aPreviewListenerHearsOfACommitOnceAndBeforeAnyReadSeesIt() {
         Sequencer sequencer = lead(store);
         List<Change> sighted = new ArrayList<>();
         CompletableFuture<Head> whenSighted = new CompletableFuture<>();

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The {@link Casualties} of a node of both roles, whose board dies with its worker. Once it has died, it notes on its disk which
+ * The {@link WorkerDeaths} of a node of both roles, whose board dies with its worker. Once it has died, it notes on its disk which
  * tasks it runs. Those under which it keeps dying rest, for longer each time, and run one at a time. They never fail, since the
  * node may have been killed for any reason, and other workers may take them at once.
  */
@@ -71,7 +71,7 @@ public final class OwnDeaths implements AutoCloseable {
                 .map(line -> line.split(" ", 2))
                 .forEach(line -> deaths.put(line[1], Integer.valueOf(line[0])));
         deaths.forEach((subject, count) -> {
-            if (count >= Casualties.DEATHS_OF_A_SUSPECT) {
+            if (count >= WorkerDeaths.DEATHS_OF_A_SUSPECT) {
                 LOG.warn(
                         "This node has died {} times under the task {}, so it leaves that to other workers for {} s."
                                 + " If it ran out of memory, give it more. To try again at once, stop it with SIGTERM and start it.",
@@ -98,10 +98,10 @@ public final class OwnDeaths implements AutoCloseable {
 
     synchronized Optional<String> delayOf(String table) {
         return deaths.entrySet().stream()
-                .filter(suspect -> suspect.getValue() >= Casualties.DEATHS_OF_A_SUSPECT
+                .filter(suspect -> suspect.getValue() >= WorkerDeaths.DEATHS_OF_A_SUSPECT
                         && suspect.getKey().contains(OF_TABLE + table))
                 .max(Map.Entry.comparingByValue())
-                .map(suspect -> Casualties.describe(suspect.getValue(), suspect.getKey()));
+                .map(suspect -> WorkerDeaths.describe(suspect.getValue(), suspect.getKey()));
     }
 
     /** Counts a death against the seat's tasks beforehand. Running the result waits for the disk, before they are handed out. */
@@ -150,13 +150,13 @@ public final class OwnDeaths implements AutoCloseable {
     private boolean isSuspect(Ticket ticket) {
         return isWatched(ticket)
                 && deaths.entrySet().stream()
-                        .anyMatch(suspect -> suspect.getValue() >= Casualties.DEATHS_OF_A_SUSPECT
+                        .anyMatch(suspect -> suspect.getValue() >= WorkerDeaths.DEATHS_OF_A_SUSPECT
                                 && suspect.getKey().endsWith(placeOf(ticket))
                                 && suspect.getKey().equals(subjectOf(ticket)));
     }
 
     private static long restAfter(int deaths) {
-        return Casualties.restAfter(deaths, Lane.BUILD);
+        return WorkerDeaths.restAfter(deaths, Lane.BUILD);
     }
 
     /** Somebody is waiting for any other task. */

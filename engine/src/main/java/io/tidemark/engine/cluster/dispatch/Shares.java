@@ -33,7 +33,7 @@ final class Shares {
     private long reservedForBuildsUntilNanos;
 
     int slots;
-    /** Those of workers that are not of the {@link Crew}. */
+    /** Those of workers that are not of the {@link BuildWorkers}. */
     int spareSlots;
 
     Shares(Scheduler scheduler) {

@@ -49,8 +49,8 @@ public final class TaskBoard implements StoreQueues.Workers {
     private final Map<String, WorkerState> seats = new LinkedHashMap<>();
     private final WritesInFlight writes;
     private final OpenSeats open = new OpenSeats();
-    private final Casualties casualties = new Casualties();
-    private final Crew crew = new Crew();
+    private final WorkerDeaths workerDeaths = new WorkerDeaths();
+    private final BuildWorkers buildWorkers = new BuildWorkers();
     private final Map<String, Long> stoppedNanos = new TreeMap<>();
 
     private @Nullable OwnDeaths ownDeaths;
@@ -96,7 +96,7 @@ public final class TaskBoard implements StoreQueues.Workers {
             String tableId, String owner, Supplier<? extends Task<?>> task, TaskGroup group, @Nullable String worker) {
         Ticket ticket = new Ticket(tableId, owner, group, task, worker != null);
         group.submitted++;
-        if (group.lane == Lane.BUILD && crew.add(ticket)) {
+        if (group.lane == Lane.BUILD && buildWorkers.add(ticket)) {
             chooseCrew();
         }
         if (worker == null) {
@@ -207,7 +207,7 @@ public final class TaskBoard implements StoreQueues.Workers {
     }
 
     private WorkerState newSeat(Message.Poll first) {
-        casualties.lives(first.worker());
+        workerDeaths.lives(first.worker());
         if (!first.isLast()) {
             stoppedNanos.remove(WorkerNames.nodeOf(first.worker()));
         }
@@ -282,7 +282,7 @@ public final class TaskBoard implements StoreQueues.Workers {
                 ticket.group.doneBy.add(seat.worker);
                 ticket.attempts.blame(seat, seats.values(), now);
                 ticket.succeeded = true;
-                casualties.succeeded(ticket);
+                workerDeaths.succeeded(ticket);
                 if (ownDeaths != null) {
                     ownDeaths.succeeded(ticket);
                 }
@@ -326,7 +326,7 @@ public final class TaskBoard implements StoreQueues.Workers {
                 for (long id : List.copyOf(seat.leases.keySet())) {
                     Ticket ticket = giveUp(seat, id);
                     if (!seat.wasStopped) {
-                        casualties.diedUnder(ticket, seat.worker, now);
+                        workerDeaths.diedUnder(ticket, seat.worker, now);
                     }
                 }
                 open.remove(seat);
@@ -385,7 +385,9 @@ public final class TaskBoard implements StoreQueues.Workers {
 
     /** Says which task of the table is delayed because workers keep dying under it, if any is. */
     public synchronized Optional<String> delayOf(String tableId) {
-        return casualties.delayOf(tableId).or(() -> ownDeaths == null ? Optional.empty() : ownDeaths.delayOf(tableId));
+        return workerDeaths
+                .delayOf(tableId)
+                .or(() -> ownDeaths == null ? Optional.empty() : ownDeaths.delayOf(tableId));
     }
 
     /** Of the workers that are polling and serve their pieces. */
@@ -444,7 +446,7 @@ public final class TaskBoard implements StoreQueues.Workers {
     private void chooseCrew() {
         List<WorkerState> spare =
                 seats.values().stream().filter(seat -> seat.isSpare).toList();
-        shares.spareSlots = crew.choose(seats.values(), scheduler.nanoTime());
+        shares.spareSlots = buildWorkers.choose(seats.values(), scheduler.nanoTime());
         spare.stream().filter(seat -> !seat.isSpare).forEach(open::add);
     }
 
@@ -503,7 +505,7 @@ public final class TaskBoard implements StoreQueues.Workers {
                         seat,
                         spread,
                         ticket -> !seat.runs(ticket)
-                                && Casualties.mayRun(ticket, seat, seats.values(), scheduler.nanoTime())
+                                && WorkerDeaths.mayRun(ticket, seat, seats.values(), scheduler.nanoTime())
                                 && (ownDeaths == null || ownDeaths.mayRun(ticket, seat))
                                 && ticket.attempts.isTurnOf(seat, seats.values(), scheduler.nanoTime()));
     }

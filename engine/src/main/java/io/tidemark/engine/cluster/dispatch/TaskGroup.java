@@ -25,7 +25,7 @@ public final class TaskGroup {
     final int weight;
 
     int running;
-    /** Those that the {@link Crew} has for it. */
+    /** Those that the {@link BuildWorkers} has for it. */
     int mostWorkers = ALL_WORKERS;
 
     final Set<String> doneBy = new HashSet<>();

@@ -45,7 +45,7 @@ final class WorkerState {
     boolean wasStopped;
     boolean hasLeft;
     boolean hasBuilt;
-    /** It is not of the {@link Crew}. */
+    /** It is not of the {@link BuildWorkers}. */
     boolean isSpare;
 
     List<String> toldOfPeers = List.of();

@@ -54,13 +54,13 @@ public final class LogEnd {
             PanelService service,
             String tableId,
             TableLog log,
-            Timeline.Lookout lookout,
+            Timeline.PreviewListener previewListener,
             BooleanSupplier sequencerIsSilent) {
         this.sequencerIsSilent = sequencerIsSilent;
         this.service = service;
         this.scheduler = service.scheduler;
         this.tableId = tableId;
-        this.timeline = new Timeline(log, scheduler, lookout, others);
+        this.timeline = new Timeline(log, scheduler, previewListener, others);
         this.rollCalls = new SharedRuns<>(scheduler, this::gather, this::callRoll);
         this.renewals = new SharedRuns<>(scheduler, this::latest);
     }
@@ -230,7 +230,7 @@ public final class LogEnd {
         return Collections.max(List.of(Duration.ZERO, PanelCalls.PATIENCE.minus(scheduler.since(startNanos))));
     }
 
-    private final class ToOthers implements Timeline.Herald {
+    private final class ToOthers implements Timeline.SlotListener {
         @Override
         public Runnable announce(long slot) {
             Runnable tell = () -> service.announcer.announce(tableId, slot);

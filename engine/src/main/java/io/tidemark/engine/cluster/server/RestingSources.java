@@ -42,8 +42,8 @@ final class RestingSources {
     private final Consumer<WakeSchedule.Entry> wake;
     private final long startMillis;
     private final long startNanos;
-    private final Errands<Watch> unread;
-    private final Map<String, Errands<Watch>> byCatalog = new ConcurrentSkipListMap<>();
+    private final BackedOffRequests<Watch> unread;
+    private final Map<String, BackedOffRequests<Watch>> byCatalog = new ConcurrentSkipListMap<>();
     private Map<WakeSchedule.Entry, Watch> watches = Map.of();
     private Set<String> servers = Set.of();
     private long sweptMillis;
@@ -57,7 +57,7 @@ final class RestingSources {
         this.startNanos = scheduler.nanoTime();
         this.sweptMillis = startMillis;
         this.listedMillis = startMillis;
-        this.unread = errands(this::readName);
+        this.unread = requests(this::readName);
     }
 
     /** Returns the entries. Those that are new make up for a turn that has passed since the listing before. */
@@ -106,15 +106,15 @@ final class RestingSources {
         return startMillis + scheduler.since(startNanos).toMillis();
     }
 
-    private Errands<Watch> lineOf(Watch watch) {
+    private BackedOffRequests<Watch> lineOf(Watch watch) {
         return watch.source instanceof SourceName source
-                ? byCatalog.computeIfAbsent(source.catalog(), _ -> errands(this::look))
+                ? byCatalog.computeIfAbsent(source.catalog(), _ -> requests(this::look))
                 : unread;
     }
 
     /** A table that is awake reports what is wrong with its source, and mends its entry when it next rests. */
-    private Errands<Watch> errands(Consumer<Watch> errand) {
-        return new Errands<>(scheduler, errand, watch -> wake.accept(watch.entry));
+    private BackedOffRequests<Watch> requests(Consumer<Watch> errand) {
+        return new BackedOffRequests<>(scheduler, errand, watch -> wake.accept(watch.entry));
     }
 
     private void readName(Watch watch) {

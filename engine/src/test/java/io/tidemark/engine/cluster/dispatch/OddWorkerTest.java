@@ -119,14 +119,14 @@ class OddWorkerTest {
     @Test
     void aQuickSuspectDoesNotWaitForALongOne() {
         submit();
-        assertThat(deathsWithin(Duration.ofSeconds(15))).isEqualTo(Casualties.DEATHS_OF_A_SUSPECT);
+        assertThat(deathsWithin(Duration.ofSeconds(15))).isEqualTo(WorkerDeaths.DEATHS_OF_A_SUSPECT);
         pass(Duration.ofSeconds(1));
         Set<Long> running = Set.of(poll("sound").getFirst().id());
         Supplier<List<Message.Assignment>> pollOfSound =
                 () -> board.poll(new Message.Poll("sound", sequence++, 1, running, null))
                         .tasks();
         board.submit(new ListUnnamed("", 0, new long[0]), new TaskGroup(Lane.QUICK));
-        for (int i = 0; i < Casualties.DEATHS_OF_A_SUSPECT; i++) {
+        for (int i = 0; i < WorkerDeaths.DEATHS_OF_A_SUSPECT; i++) {
             assertThat(poll("dies-" + i)).hasSize(1);
             clock.pass(Duration.ofSeconds(5));
             assertThat(pollOfSound.get()).isEmpty();
@@ -186,7 +186,7 @@ class OddWorkerTest {
     @Test
     void aWorkerThatWasOnlySilentCountsAgainstNoTask() {
         CompletableFuture<Result> task = submit();
-        for (int i = 0; i < 6 * Casualties.DEATHS_OF_A_SUSPECT; i++) {
+        for (int i = 0; i < 6 * WorkerDeaths.DEATHS_OF_A_SUSPECT; i++) {
             assertThat(poll("paused")).hasSize(1);
             pass(Duration.ofSeconds(5));
         }
@@ -197,7 +197,7 @@ class OddWorkerTest {
     @Test
     void workersThatAreStoppedCountAgainstNoTask() {
         CompletableFuture<Result> task = submit();
-        for (int i = 0; i < 6 * Casualties.DEATHS_OF_A_SUSPECT; i++) {
+        for (int i = 0; i < 6 * WorkerDeaths.DEATHS_OF_A_SUSPECT; i++) {
             assertThat(poll("spot-" + i)).hasSize(1);
             board.noteStopping("spot-" + i);
             pass(Duration.ofSeconds(5));

@@ -27,7 +27,7 @@ class VouchersTest {
 
     @Test
     void workersOfOneServerNeedNoIntroduction() {
-        merger.askForPieces(keeper, keeper.door::admitsToPieces);
+        merger.askForPieces(keeper, keeper.authenticator::admitsToPieces);
         assertThat(keeper.introductions).isZero();
     }
 
@@ -36,9 +36,9 @@ class VouchersTest {
         ObjectStore other = new MemoryStore();
         Peer stranger = workerOf(new Peer(other), other);
 
-        assertThatThrownBy(() -> stranger.askForPieces(keeper, keeper.door::admitsToPieces))
+        assertThatThrownBy(() -> stranger.askForPieces(keeper, keeper.authenticator::admitsToPieces))
                 .hasMessageContaining("has not shown");
-        assertThatThrownBy(() -> merger.askForPieces(stranger, stranger.door::admitsToPieces))
+        assertThatThrownBy(() -> merger.askForPieces(stranger, stranger.authenticator::admitsToPieces))
                 .hasMessageContaining("has not shown");
     }
 
@@ -46,10 +46,11 @@ class VouchersTest {
     void aVoucherOpensOnlyThePiecesOfOneWorker() {
         String voucher = merger.proofs.vouchers().toShowAt(keeper.url).orElseThrow();
 
-        assertThat(keeper.door.admitsToPieces(voucher)).isTrue();
-        assertThat(keeper.door.admits(voucher)).isFalse();
-        assertThat(server.door.admits(voucher)).isFalse();
-        assertThat(workerOf(server, store).door.admitsToPieces(voucher)).isFalse();
+        assertThat(keeper.authenticator.admitsToPieces(voucher)).isTrue();
+        assertThat(keeper.authenticator.admits(voucher)).isFalse();
+        assertThat(server.authenticator.admits(voucher)).isFalse();
+        assertThat(workerOf(server, store).authenticator.admitsToPieces(voucher))
+                .isFalse();
     }
 
     @Test
@@ -57,14 +58,14 @@ class VouchersTest {
         String voucher = merger.proofs.vouchers().toShowAt(keeper.url).orElseThrow();
         clock.nanos += Vouchers.GOOD_FOR.toNanos() + 1;
 
-        assertThat(keeper.door.admitsToPieces(voucher)).isFalse();
+        assertThat(keeper.authenticator.admitsToPieces(voucher)).isFalse();
     }
 
     @Test
     void aWorkerThatKnowsNoVouchersIsIntroducedOnce() {
-        merger.askForPieces(keeper, keeper.door::admits);
+        merger.askForPieces(keeper, keeper.authenticator::admits);
         merger.askForPieces(keeper, shown -> {
-            assertThat(keeper.door.admits(shown)).isTrue();
+            assertThat(keeper.authenticator.admits(shown)).isTrue();
             return true;
         });
 
@@ -73,36 +74,36 @@ class VouchersTest {
 
     private Peer workerOf(Peer itsServer, ObjectStore itsStore) {
         Peer worker = new Peer(itsStore);
-        worker.acquaintances.call(itsServer.url, Duration.ofSeconds(1), passing(itsServer.door::admits));
+        worker.peerIntroductions.call(itsServer.url, Duration.ofSeconds(1), passing(itsServer.authenticator::admits));
         return worker;
     }
 
-    private static Acquaintances.Call passing(Predicate<String> gate) {
+    private static PeerIntroductions.Call passing(Predicate<String> gate) {
         return (pass, _) -> Optional.of(new byte[0]).filter(_ -> gate.test(pass));
     }
 
     private final class Peer {
         final String url = "node-" + peers.size();
         final Proofs proofs;
-        final Doorkeeper door;
-        final Acquaintances acquaintances;
+        final PeerAuthenticator authenticator;
+        final PeerIntroductions peerIntroductions;
         int introductions;
 
         Peer(ObjectStore itsStore) {
             proofs = new Proofs(itsStore, clock);
-            door = new Doorkeeper(proofs, url, clock);
-            acquaintances = new Acquaintances(
+            authenticator = new PeerAuthenticator(proofs, url, clock);
+            peerIntroductions = new PeerIntroductions(
                     proofs, (to, message, _) -> peers.getOrDefault(to, this).answer(message), clock);
             peers.put(url, this);
         }
 
         byte[] answer(byte[] message) {
             introductions += message.length > 0 ? 1 : 0;
-            return door.answer(message);
+            return authenticator.answer(message);
         }
 
         void askForPieces(Peer other, Predicate<String> gate) {
-            acquaintances.askForPieces(other.url, Duration.ofSeconds(1), passing(gate));
+            peerIntroductions.askForPieces(other.url, Duration.ofSeconds(1), passing(gate));
         }
     }
 

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Lays out a file: the chunks as they come, then all the offset indexes together, then the footer. */
 public final class FileWriter {
+    /** The release that last changed the bytes. A repair makes a file again exactly, and an older node must be able to. */
     private static final String CREATED_BY = "tidemark version 0.5.0";
 
     /** These wrote the same bytes but for their name. */

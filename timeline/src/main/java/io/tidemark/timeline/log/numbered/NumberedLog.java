@@ -15,10 +15,10 @@ import io.tidemark.store.health.StoreHealth;
 import io.tidemark.timeline.log.Batch;
 import io.tidemark.timeline.log.CheckpointStore;
 import io.tidemark.timeline.log.Head;
-import io.tidemark.timeline.log.Insistence;
 import io.tidemark.timeline.log.LogNames;
 import io.tidemark.timeline.log.LogView;
 import io.tidemark.timeline.log.LossCheck;
+import io.tidemark.timeline.log.RequestRepeater;
 import io.tidemark.timeline.log.SlotWriter;
 import io.tidemark.timeline.log.StoredForm;
 import io.tidemark.timeline.log.TableLog;
@@ -74,7 +74,7 @@ public final class NumberedLog {
                 new NumberedWriter(this, losses, scheduler, ended),
                 firstTerm,
                 table.terms(),
-                new Insistence(scheduler, ended));
+                new RequestRepeater(scheduler, ended));
     }
 
     /** Returns when the sequencer of that epoch has had time to notice. */

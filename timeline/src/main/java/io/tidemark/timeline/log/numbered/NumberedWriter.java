@@ -1,13 +1,13 @@
 package io.tidemark.timeline.log.numbered;
 
-import static io.tidemark.timeline.log.Insistence.OVERDUE;
-import static io.tidemark.timeline.log.Insistence.RETRY_PAUSE;
-import static io.tidemark.timeline.log.Insistence.overdueFor;
+import static io.tidemark.timeline.log.RequestRepeater.OVERDUE;
+import static io.tidemark.timeline.log.RequestRepeater.RETRY_PAUSE;
+import static io.tidemark.timeline.log.RequestRepeater.overdueFor;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.timeline.log.Head;
-import io.tidemark.timeline.log.Insistence;
 import io.tidemark.timeline.log.LossCheck;
+import io.tidemark.timeline.log.RequestRepeater;
 import io.tidemark.timeline.log.SlotWriter;
 import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.log.WitnessWriter;
@@ -32,7 +32,7 @@ final class NumberedWriter implements SlotWriter {
     private final NumberedLog log;
     private final LossCheck losses;
     private final Scheduler scheduler;
-    private final Insistence insistence;
+    private final RequestRepeater repeater;
     private final List<WitnessWriter> witnesses;
     private final RightOfWay rightOfWay;
     private final StalledSlots stalled;
@@ -48,7 +48,7 @@ final class NumberedWriter implements SlotWriter {
         this.log = log;
         this.losses = losses;
         this.scheduler = scheduler;
-        this.insistence = new Insistence(scheduler, ended);
+        this.repeater = new RequestRepeater(scheduler, ended);
         this.rightOfWay = new RightOfWay(log, scheduler);
         this.stalled = log.stalledSlots();
         this.witnesses = WitnessWriter.allOf(log.table(), scheduler, ended);
@@ -160,7 +160,7 @@ final class NumberedWriter implements SlotWriter {
 
     /** It waits for the lock with a read, since a put that waited might land after a trim. */
     private void fillHoles() {
-        var unused = insistence.persistently(() -> {
+        var unused = repeater.persistently(() -> {
             for (long hole : stalled.holes()) {
                 stalled.awaitUnlocked(hole);
                 stalled.fillHolesThrough(hole);
@@ -250,8 +250,7 @@ final class NumberedWriter implements SlotWriter {
 
     /** An earlier try that timed out may have landed, so a taken slot is read to see whose it is. */
     private boolean put(long slot, byte[] bytes, BooleanSupplier seemsLocked) {
-        return insistence
-                .persistently(() -> insistence.firstAnswer(
+        return repeater.persistently(() -> repeater.firstAnswer(
                         overdueFor(bytes),
                         () -> (seemsLocked.getAsBoolean() && isDecidedByCopy(slot, bytes)) || tryWrite(slot, bytes)
                                 ? Optional.of(true)
@@ -304,11 +303,11 @@ final class NumberedWriter implements SlotWriter {
 
     /** If the log had come so far, the slot is not this sequencer's. */
     private boolean hadReached(long slot) {
-        LongSupplier witnessed = losses.askHighestWitnessed(insistence);
+        LongSupplier witnessed = losses.askHighestWitnessed(repeater);
         return log.exists(slot + 1) || witnessed.getAsLong() >= slot;
     }
 
     private boolean promptly(Supplier<Optional<Boolean>> question) {
-        return insistence.promptly(question);
+        return repeater.promptly(question);
     }
 }

@@ -1,7 +1,7 @@
 package io.tidemark.timeline.log.numbered;
 
 import io.tidemark.timeline.log.Head;
-import io.tidemark.timeline.log.Insistence;
+import io.tidemark.timeline.log.RequestRepeater;
 import io.tidemark.timeline.log.SlotWriter;
 import io.tidemark.timeline.log.terms.TermLog;
 import java.util.Optional;
@@ -14,13 +14,13 @@ final class SealingWriter implements SlotWriter {
     private final SlotWriter numbered;
     private final SlotWriter firstTerm;
     private final TermLog terms;
-    private final Insistence insistence;
+    private final RequestRepeater repeater;
 
-    SealingWriter(SlotWriter numbered, SlotWriter firstTerm, TermLog terms, Insistence insistence) {
+    SealingWriter(SlotWriter numbered, SlotWriter firstTerm, TermLog terms, RequestRepeater repeater) {
         this.numbered = numbered;
         this.firstTerm = firstTerm;
         this.terms = terms;
-        this.insistence = insistence;
+        this.repeater = repeater;
     }
 
     @Override
@@ -38,7 +38,7 @@ final class SealingWriter implements SlotWriter {
 
     /** Before the seal, so that no successor has to write it into a bucket that it cannot tell from a blank one. */
     private boolean storeOrigin() {
-        return insistence.promptly(() -> {
+        return repeater.promptly(() -> {
             terms.putsOfOrigin().forEach(Runnable::run);
             return Optional.of(true).filter(_ -> terms.hasOrigin());
         });

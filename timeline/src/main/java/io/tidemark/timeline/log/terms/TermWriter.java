@@ -2,8 +2,8 @@ package io.tidemark.timeline.log.terms;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.timeline.log.Head;
-import io.tidemark.timeline.log.Insistence;
 import io.tidemark.timeline.log.LossCheck;
+import io.tidemark.timeline.log.RequestRepeater;
 import io.tidemark.timeline.log.SlotWriter;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.WitnessWriter;
@@ -35,7 +35,7 @@ public final class TermWriter implements SlotWriter {
     private final TermReader reader;
     private final LossCheck losses;
     private final Scheduler scheduler;
-    private final Insistence insistence;
+    private final RequestRepeater repeater;
     private final List<WitnessWriter> witnesses;
     private volatile Term term;
     private long segments;
@@ -49,7 +49,7 @@ public final class TermWriter implements SlotWriter {
         this.reader = reader;
         this.losses = losses;
         this.scheduler = scheduler;
-        this.insistence = new Insistence(scheduler, ended);
+        this.repeater = new RequestRepeater(scheduler, ended);
         this.witnesses = WitnessWriter.allOf(table, scheduler, ended);
         this.term = Term.first(scheduler);
     }
@@ -91,9 +91,8 @@ public final class TermWriter implements SlotWriter {
         term = next;
         scheduler.start(() -> log.holderOfEnd(before));
         Pair ballot = new Segment(term, 0, Kind.BALLOT, 0).fence();
-        return insistence
-                .persistently(() -> {
-                    LongSupplier witnessed = losses.askHighestWitnessed(insistence);
+        return repeater.persistently(() -> {
+                    LongSupplier witnessed = losses.askHighestWitnessed(repeater);
                     put(ballot, Fence.blank());
                     losses.reachAtLeast(witnessed.getAsLong());
                     long promised = losses.mustReach();
@@ -117,11 +116,11 @@ public final class TermWriter implements SlotWriter {
 
     /** A put that stalls may lock its name, so the next try takes another. */
     private boolean begin(Kind kind, long firstSlot, @Nullable Segment previous) {
-        for (Duration limit = overdueFor(Fence.blank()); !insistence.ended().isDone(); limit = limit.multipliedBy(2)) {
+        for (Duration limit = overdueFor(Fence.blank()); !repeater.ended().isDone(); limit = limit.multipliedBy(2)) {
             Fence tried = Fence.withNewKey(new Segment(term, ++segments, kind, firstSlot), previous, scheduler);
             Pair names = tried.segment().fence();
             CompletableFuture<Boolean> givenUp = new CompletableFuture<>();
-            Insistence once = new Insistence(scheduler, givenUp);
+            RequestRepeater once = new RequestRepeater(scheduler, givenUp);
             CompletableFuture<?> stored = scheduler.start(() -> inBoth(
                     names,
                     name -> once.persistently(() -> {
@@ -129,7 +128,7 @@ public final class TermWriter implements SlotWriter {
                         return Optional.of(true);
                     })));
             boolean inTime =
-                    scheduler.awaitDone(CompletableFuture.anyOf(stored, insistence.ended()), limit) && stored.isDone();
+                    scheduler.awaitDone(CompletableFuture.anyOf(stored, repeater.ended()), limit) && stored.isDone();
             givenUp.complete(true);
             if (inTime) {
                 scheduler.await(stored);
@@ -139,7 +138,7 @@ public final class TermWriter implements SlotWriter {
                     log.remember(tried);
                     return verdict.get();
                 }
-                scheduler.sleep(Insistence.RETRY_PAUSE);
+                scheduler.sleep(RequestRepeater.RETRY_PAUSE);
             }
         }
         return false;
@@ -151,14 +150,13 @@ public final class TermWriter implements SlotWriter {
         Fence current = Objects.requireNonNull(fence);
         Pair names = current.segment().slot(slot);
         byte[] bytes = current.encrypt(slot, batch);
-        boolean written = insistence
-                .persistently(() -> {
+        boolean written = repeater.persistently(() -> {
                     put(names, bytes);
                     long startNanos = scheduler.nanoTime();
                     // In a gap another server may have taken over, and the store may have lost its whole term.
                     LongSupplier witnessed = losses.isWithin(confirmedNanos, LossCheck.GAP)
                             ? () -> 0
-                            : losses.askHighestWitnessed(insistence);
+                            : losses.askHighestWitnessed(repeater);
                     return confirm(names).map(stored -> {
                         boolean sound = stored && !hidesALoss(names, witnessed.getAsLong() >= slot);
                         // Only now, since a try that fails must leave the gap to the next.
@@ -187,7 +185,7 @@ public final class TermWriter implements SlotWriter {
         AtomicBoolean answered = new AtomicBoolean();
         inBoth(
                 names,
-                name -> insistence.firstAnswer(limit, () -> {
+                name -> repeater.firstAnswer(limit, () -> {
                     long startNanos = scheduler.nanoTime();
                     log.put(name, bytes);
                     if (!answered.getAndSet(true)) {
@@ -205,8 +203,7 @@ public final class TermWriter implements SlotWriter {
 
     /** Empty if they must be put again. */
     private Optional<Boolean> confirm(Pair names) {
-        return insistence
-                .persistently(() -> Optional.of(insistence.firstAnswer(
+        return repeater.persistently(() -> Optional.of(repeater.firstAnswer(
                         overdueFor(Fence.blank()), () -> judge(reader.top(NAMES_TO_CONFIRM), names))))
                 .orElse(Optional.of(false));
     }
@@ -220,6 +217,6 @@ public final class TermWriter implements SlotWriter {
 
     private Duration overdueFor(byte[] bytes) {
         return Collections.max(
-                List.of(Insistence.overdueFor(bytes), reader.requestTime().multipliedBy(REQUESTS_UNTIL_OVERDUE)));
+                List.of(RequestRepeater.overdueFor(bytes), reader.requestTime().multipliedBy(REQUESTS_UNTIL_OVERDUE)));
     }
 }

@@ -12,7 +12,7 @@ import java.util.List;
  * layout/whereabouts/addresses/DIGEST  see {@link KnownAddresses}
  * </pre>
  */
-record Whereabouts(StorePlace main, StorePlace further) {
+record OwnerLocations(StorePlace main, StorePlace further) {
     private static final String FOLDER = LayoutDescriptor.FOLDER + "whereabouts/";
     private static final String SIGNS = FOLDER + "signs/";
 

@@ -12,11 +12,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Recurring requests to one service, which is asked less while it fails. One that is passed over comes again by itself. */
-final class Errands<T> {
-    private static final Logger LOG = LoggerFactory.getLogger(Errands.class);
+final class BackedOffRequests<T> {
+    private static final Logger LOG = LoggerFactory.getLogger(BackedOffRequests.class);
     private static final int MOST_AT_ONCE = 64;
 
-    /** Quick errands share a thread. */
+    /** Quick requests share a thread. */
     private static final int PER_NEW_THREAD = 4;
 
     private static final int FAILURES_OF_AN_OUTAGE = 8;
@@ -38,7 +38,7 @@ final class Errands<T> {
     private long nextAlarmNanos;
 
     /** @param alarm is told of a failure now and then */
-    Errands(Scheduler scheduler, Consumer<T> errand, Consumer<T> alarm) {
+    BackedOffRequests(Scheduler scheduler, Consumer<T> errand, Consumer<T> alarm) {
         this.scheduler = scheduler;
         this.errand = errand;
         this.alarm = alarm;

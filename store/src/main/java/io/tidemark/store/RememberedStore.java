@@ -1,7 +1,7 @@
 package io.tidemark.store;
 
 /** What a starting node's own disk says of the main store. */
-public enum Recollection {
+public enum RememberedStore {
     /** It has served this store, which has not gone back since. */
     OF_THIS_STORE,
     NONE,

@@ -12,13 +12,13 @@ import java.nio.charset.StandardCharsets;
  * proof gets proof " " pass      or "" if the caller's proof is not in this store
  * </pre>
  */
-public final class Doorkeeper {
+public final class PeerAuthenticator {
     private final Proofs proofs;
     private final String url;
     private final String pass;
 
     /** @param url where other nodes reach this one */
-    public Doorkeeper(Proofs proofs, String url, Scheduler scheduler) {
+    public PeerAuthenticator(Proofs proofs, String url, Scheduler scheduler) {
         this.url = url;
         this.proofs = proofs;
         this.pass = scheduler.uniqueName();

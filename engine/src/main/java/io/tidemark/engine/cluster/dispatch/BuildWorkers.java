@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
  * Chooses the workers that take builds' tasks. Each further process costs seconds of warming up, and a call from every merge, so
  * a small build on a large cluster gets only as many as its work calls for. Guarded by the board.
  */
-final class Crew {
+final class BuildWorkers {
     private static final Comparator<WorkerState> WARM_FIRST = Comparator.comparing((WorkerState seat) -> !seat.hasBuilt)
             .thenComparing(seat -> seat.place, OpenSeats.Place.ORDER);
 

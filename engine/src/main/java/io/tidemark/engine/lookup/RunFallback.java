@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * One lookup's way round the runs that a data or upload store fails to give, or whose shard is being rebuilt: it takes
  * their files for debt. That needs no record, and so no wait.
  */
-final class Detour {
+final class RunFallback {
     private static final long MOST_ROWS_OF_A_RUN = Settings.DEFAULT.taskRows();
 
     /** Scanning more would take each lookup in the shard's range minutes, and the cores from the rebuild. */
@@ -35,7 +35,7 @@ final class Detour {
     private final List<String> unread = new ArrayList<>();
     private Collection<StoredRun> searched = List.of();
 
-    Detour(StoreHealth stores) {
+    RunFallback(StoreHealth stores) {
         this.stores = stores;
     }
 

@@ -16,9 +16,9 @@ import org.slf4j.LoggerFactory;
  * suspect rests, for longer each time, runs on one worker at a time and beside no other suspect. The fault may be one node's
  * own, so a suspect waits for those that have yet to try it. Guarded by the board.
  */
-final class Casualties {
+final class WorkerDeaths {
     static final int DEATHS_OF_A_SUSPECT = 3;
-    private static final Logger LOG = LoggerFactory.getLogger(Casualties.class);
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerDeaths.class);
 
     /** Also of the wait for a worker that has yet to try, which may have all its slots stuck. */
     private static final Duration LONGEST_REST = Duration.ofMinutes(10);
@@ -56,7 +56,7 @@ final class Casualties {
         return blamed.stream()
                 .filter(ticket -> ticket.table.equals(table) && !ticket.result.isDone() && isSuspect(ticket))
                 .max(Comparator.comparingInt(ticket -> ticket.deadWorkers.size()))
-                .map(Casualties::describe);
+                .map(WorkerDeaths::describe);
     }
 
     static boolean mayRun(Ticket ticket, WorkerState seat, Collection<WorkerState> all, long nowNanos) {

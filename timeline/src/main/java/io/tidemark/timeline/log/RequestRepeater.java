@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Repeats a sequencer's requests until the store answers. An empty answer is none, and is what all get once it has ended. */
-public record Insistence(Scheduler scheduler, CompletableFuture<?> ended) {
+public record RequestRepeater(Scheduler scheduler, CompletableFuture<?> ended) {
     public static final Duration RETRY_PAUSE = Duration.ofMillis(50);
 
     /** Soon enough that a locked step with one slow request still ends within a second. */

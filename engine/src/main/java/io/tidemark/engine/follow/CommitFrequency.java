@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** How often a source commits, and so how often it is worth a look. */
-final class Rhythm {
+final class CommitFrequency {
     static final Duration SHORTEST_GAP = Duration.ofMillis(500);
 
     private static final int COMMITS_REMEMBERED = 8;
@@ -30,7 +30,7 @@ final class Rhythm {
     private long stirredNanos;
     private long notedThrough;
 
-    Rhythm(Scheduler clock, Settings settings, TableState state) {
+    CommitFrequency(Scheduler clock, Settings settings, TableState state) {
         this.longestBusyBeat = Duration.ofMillis(settings.idleMillis() * IDLE_TIMES_OF_A_BUSY_BEAT);
         this.clock = clock;
         this.stirredNanos = clock.nanoTime();

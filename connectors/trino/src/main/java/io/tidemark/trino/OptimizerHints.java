@@ -14,15 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param uuids Iceberg takes no domain of that type
  * @param first set if only the first rows of the whole table are wanted
  */
-record Wishes(
+record OptimizerHints(
         TupleDomain<IcebergColumnHandle> uuids,
         Clause clause,
         @Nullable FirstRows first) {
-    static final Wishes NONE = new Wishes(TupleDomain.all(), Clauses.EVERY_ROW, null);
+    static final OptimizerHints NONE = new OptimizerHints(TupleDomain.all(), Clauses.EVERY_ROW, null);
 
     /** The first rows that meet a filter may lie anywhere in the table's order. */
-    Wishes and(Constraint constraint) {
-        return new Wishes(
+    OptimizerHints and(Constraint constraint) {
+        return new OptimizerHints(
                 uuids.intersect(constraint
                         .getSummary()
                         .transformKeys(IcebergColumnHandle.class::cast)

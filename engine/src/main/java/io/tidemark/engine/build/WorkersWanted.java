@@ -4,7 +4,7 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.state.FileSet;
 
 /** How many workers a table's build is worth. See journal/decisions/the-pipeline-of-a-build.md. */
-final class Enlisting {
+final class WorkersWanted {
     /** So that a slow or odd worker's tasks have others to go to. */
     private static final int LEAST_WORKERS = 4;
 
@@ -17,7 +17,7 @@ final class Enlisting {
     /** A merge calls each other worker, and those calls cost as much as this share of a task's rows. */
     private static final int PEERS_PER_TASK = 128;
 
-    private Enlisting() {}
+    private WorkersWanted() {}
 
     static int workersFor(Term term) {
         FileSet.Totals table = term.state().files().live();

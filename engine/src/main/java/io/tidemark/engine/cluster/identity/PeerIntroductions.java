@@ -17,15 +17,15 @@ import org.slf4j.LoggerFactory;
  * The calling end of introductions. No message leaves for an address until this node and the process there have each found the
  * other's {@linkplain Proofs proof}. A request for pieces tries one of the {@link Vouchers} first.
  */
-public final class Acquaintances {
-    private static final Logger LOG = LoggerFactory.getLogger(Acquaintances.class);
+public final class PeerIntroductions {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerIntroductions.class);
     private static final Duration KNOCK_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration PROOF_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration STRANGER_REMEMBERED_FOR = Duration.ofSeconds(2);
 
     /** How introductions travel. */
     public interface Wire {
-        /** Reaches the node's {@link Doorkeeper#answer}. */
+        /** Reaches the node's {@link PeerAuthenticator#answer}. */
         byte[] introduce(String url, byte[] message, Duration timeout);
     }
 
@@ -44,7 +44,7 @@ public final class Acquaintances {
     private final Map<String, CompletableFuture<Verdict>> meetings = new ConcurrentHashMap<>();
     private final Set<String> warnedOf = ConcurrentHashMap.newKeySet();
 
-    public Acquaintances(Proofs proofs, Wire wire, Scheduler scheduler) {
+    public PeerIntroductions(Proofs proofs, Wire wire, Scheduler scheduler) {
         this.proofs = proofs;
         this.wire = wire;
         this.scheduler = scheduler;
