@@ -29,6 +29,6 @@ Those have no key, so one could still land after a purge that had said that noth
 | A bucket policy that denies the prefix | Tidemark may not change a bucket's policy. |
 | **The purge names the log until such a put would be refused** | Chosen. S3, MinIO and Ceph document that they refuse a request 15 minutes after its signature. We did not try that on them. |
 
-So a late put can still land, and the next trim deletes it, but no purge calls itself complete before then. `LateSlots` waits an hour from the rise to level 6, by the wall clock, since objects have no times here. We first listed that as an assumption. It is none of the fault model, since it only bounds one hour of one upgrade, so it stands with the upgrade. A store that takes older requests keeps the fault until its next trim.
+So a late put can still land, and the next trim deletes it, but no purge calls itself complete before then. `LateSlots` waits an hour from the rise to level 6, by the wall clock, since objects have no times here. We first listed that as an assumption. It is none of the fault model, since it only bounds one hour of one upgrade, so it stands with the upgrade. A store that takes older requests keeps the fault until its next trim. For the release it went back among the assumptions, since a promise does rest on it, and a reader looks for such things there.
 A sequencer that was frozen for that whole hour can sign its put afterwards. It is then in the position of any frozen writer that uploads an erased row late, and `unerased` names what it wrote.
 The test is `EarlierDataTest.aPurgeNamesTheLog…`.
