@@ -16,7 +16,7 @@ My first form was too lax, as a review showed with two made-up records. A purge 
 
 ## The promise is restored
 
-An outside review listed this as a broken promise of the brief, and it is now fixed. A purge copies each piece that has expired entries through a merge that leaves them out, and reads no data file.
+An outside review listed this as a broken requirement, and it is now fixed. A purge copies each piece that has expired entries through a merge that leaves them out, and reads no data file.
 The copy [replaces the piece in one batch](a-lost-store-set-a-builds-progress-back.md). A segment with no expired entry keeps its merged ranges. They are recorded again under new cuts, so that no receipt of an earlier task is taken up. A crash between those two records costs that segment's merge.
 
 **Cost.** The build and the purge both wait for those copies, so a purge during a build needs a worker.

@@ -1,6 +1,6 @@
 # Promises and tests that gave way
 
-Outside readers listed where the documents of 461ac376 promised less than the brief or than before, admitted a fault, or had a test changed so that it passed. The ids are theirs, and items with one verdict share a row.
+Outside readers listed where the documents of 461ac376 promised less than the requirements or than before, admitted a fault, or had a test changed so that it passed. The ids are theirs, and items with one verdict share a row.
 A model that wrote none of the fixes gave these verdicts at a5d740c0. *Run* means that it ran the named outside script or test once, with no control. *Code* means that it read the code or the test. *Text* means that it read only the manual, the known issues and this journal, which is the weakest evidence.
 
 - **Restored:** the fault is gone, and the promise or test stands again.
@@ -11,7 +11,7 @@ A model that wrote none of the fixes gave these verdicts at a5d740c0. *Run* mean
 | --- | --- | --- |
 | W1, W2, I6, X35, "only one of six": commit p99 | Open. The promise has no condition, and "with no fault" is gone. | Text |
 | W4, W5, X26, X43, 24 long locked steps, a source's slow commits, the failover check's one run | Open. No rule judges the length of a locked step. The 3 s needed "room to spare" in 0.4.0 too. | Text |
-| W6, W7, a followed table's expired snapshots, X33, the upgrade's expiry | Right. The brief has cleanup, and an instant whose deletes or files are gone has no right answer. Sound snapshots no longer expire with a faulty one, except at the rise from level 3 and for a lost vector. | Run: `caveats/26` |
+| W6, W7, a followed table's expired snapshots, X33, the upgrade's expiry | Right. The requirements include cleanup, and an instant whose deletes or files are gone has no right answer. Sound snapshots no longer expire with a faulty one, except at the rise from level 3 and for a lost vector. | Run: `caveats/26` |
 | W8, X25, X29, X44, T19, T22, T23, a broken page, a take-in of unreadable values | Restored for a long tail and for a damaged shard of up to 250 million rows. The rest is open. To find a page's fault at the take-in would mean decoding the table. | Run: `ProgressTest`; code |
 | W9, X3, X40, R1, R8, M24, a bit that flips, `max_lag_ms` | Open, but restored for a name's next table. | Run: `caveats/24` |
 | W10, X12, U15, F26, lost newest slots, a lost catalog entry | Restored with default settings. Open if every witness goes too. | Run: `caveats/10`, `22` |

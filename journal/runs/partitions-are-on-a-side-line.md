@@ -7,7 +7,7 @@ The commits are `358e6bd0d..4f823d0cd`. They are in the history through a merge 
 We weighed finishing them against leaving them out, and did not try:
 
 - They touch 116 files, and 23 cases of `StockCatalogTest` fail with them.
-- Appends that Spark or Trino make at the same time to a partitioned table conflict, where the brief says that writers never do.
+- Appends that Spark or Trino make at the same time to a partitioned table conflict, where the requirements say that writers never do.
 - Three of their safety rules have no mutation, the history check does not know them, and no tester has met them. One of those rules deletes whole days without reading them.
 - `bucket(16)` cost 25 to 40%, against a goal of 15%.
 

@@ -1,4 +1,4 @@
-"""What a table must hold, worked out from the brief's rules alone."""
+"""What a table must hold, worked out from the promised rules alone."""
 
 from collections.abc import Callable
 from itertools import chain
