@@ -11,8 +11,6 @@ import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
 import java.util.Optional;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
@@ -20,9 +18,8 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  * A sequencer or a worker of 0.5.0 takes a Delta partition's time with no zone for UTC. So until a follower has checked the table at a
  * level that has no such nodes, each server looks at the files that are added, and refuses the instants that have such a one.
  */
-final class GuessedZones implements SourceDoubts {
+final class GuessedZones extends ChainedDoubts {
     private final Means means;
-    private final SourceDoubts others;
     private final Roaring64NavigableMap guessed = new Roaring64NavigableMap();
 
     /** Those that were removed before this server saw them, and so keep only the value, in which a guess looks like a real UTC. */
@@ -32,8 +29,8 @@ final class GuessedZones implements SourceDoubts {
     private volatile long checkedFrom = Long.MAX_VALUE;
 
     GuessedZones(Means means, SourceDoubts others) {
+        super(others);
         this.means = means;
-        this.others = others;
     }
 
     private boolean mayBeIn(TableState table) {
@@ -92,7 +89,8 @@ final class GuessedZones implements SourceDoubts {
                         && file.visibleAt(instant));
     }
 
-    private void requireNone(TableState table, long instant) {
+    @Override
+    void requireNone(TableState table, long instant) {
         if (mayBeIn(table) && objection(table, instant).orElse(null) instanceof TidemarkException refusal) {
             throw refusal;
         }
@@ -100,23 +98,6 @@ final class GuessedZones implements SourceDoubts {
 
     @Override
     public boolean areRight(TableState state, long instant) {
-        return !(mayBeIn(state) && objection(state, instant).isPresent()) && others.areRight(state, instant);
-    }
-
-    @Override
-    public long awaitLatest(TableState known, long reached, Supplier<TableState> fresh) {
-        return others.awaitLatest(known, reached, fresh);
-    }
-
-    @Override
-    public void requireNoDifference(TableState state, long instant) {
-        requireNone(state, instant);
-        others.requireNoDifference(state, instant);
-    }
-
-    @Override
-    public LongConsumer checkOfFiles(TableState state, long instant) {
-        requireNone(state, instant);
-        return others.checkOfFiles(state, instant);
+        return !(mayBeIn(state) && objection(state, instant).isPresent()) && super.areRight(state, instant);
     }
 }

@@ -10,25 +10,22 @@ import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Release 0.5.0 took an Iceberg column that lost its default for a new one, and kept the snapshots that had the default. The follower
  * expires them at its first look, for which a read of the past does not wait. So until the table is migrated, each server looks itself.
  */
-final class LostDefaults implements SourceDoubts {
+final class LostDefaults extends ChainedDoubts {
     /** It holds until the table's columns change, since later snapshots have these. */
     private record Verdict(Schema columns, long lastOutdated) {}
 
     private final Means means;
-    private final SourceDoubts others;
     private volatile @Nullable Verdict verdict;
 
     LostDefaults(Means means, SourceDoubts others) {
+        super(others);
         this.means = means;
-        this.others = others;
     }
 
     static void expire(Leadership leadership) {
@@ -63,7 +60,8 @@ final class LostDefaults implements SourceDoubts {
                 .orElse(-1);
     }
 
-    private void requireNotOutdated(TableState table, long instant) {
+    @Override
+    void requireNone(TableState table, long instant) {
         if (!mayBeIn(table) || instant >= table.snapshots().lastKey()) {
             return;
         }
@@ -76,27 +74,5 @@ final class LostDefaults implements SourceDoubts {
             throw ErrorCode.EXPIRED.error("Instant " + instant + " has expired: the source of table '" + table.name()
                     + "' has since changed the default or the type of a column");
         }
-    }
-
-    @Override
-    public boolean areRight(TableState state, long instant) {
-        return others.areRight(state, instant);
-    }
-
-    @Override
-    public long awaitLatest(TableState known, long reached, Supplier<TableState> fresh) {
-        return others.awaitLatest(known, reached, fresh);
-    }
-
-    @Override
-    public void requireNoDifference(TableState state, long instant) {
-        requireNotOutdated(state, instant);
-        others.requireNoDifference(state, instant);
-    }
-
-    @Override
-    public LongConsumer checkOfFiles(TableState state, long instant) {
-        requireNotOutdated(state, instant);
-        return others.checkOfFiles(state, instant);
     }
 }

@@ -12,8 +12,6 @@ import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableState;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,19 +20,18 @@ import org.jspecify.annotations.Nullable;
  * Release 0.3.0 read a followed file's own value where Iceberg's readers take its partition's. The sequencer binds such files again. Until
  * then the table's reads are refused, since a lookup by the right value would not come near them. The snapshots of those that the source has removed expire.
  */
-final class MisboundFiles implements SourceDoubts {
+final class MisboundFiles extends ChainedDoubts {
     /** A comparison holds those of one step in the sequencer's heap. */
     private static final int FILES_AT_ONCE = 20_000;
 
     private final Means means;
-    private final SourceDoubts others;
 
     /** Null until the first read has asked the source. */
     private volatile @Nullable Boolean any;
 
     MisboundFiles(Means means, SourceDoubts others) {
+        super(others);
         this.means = means;
-        this.others = others;
     }
 
     static void bindAgain(Leadership leadership) {
@@ -105,7 +102,8 @@ final class MisboundFiles implements SourceDoubts {
         return found;
     }
 
-    private void requireNone(TableState table) {
+    @Override
+    void requireNone(TableState table, long instant) {
         if (areIn(table)) {
             throw ErrorCode.UNAVAILABLE.error(
                     "Release 0.3.0 may have taken other values than their partitions' from some files of table '"
@@ -117,23 +115,6 @@ final class MisboundFiles implements SourceDoubts {
 
     @Override
     public boolean areRight(TableState state, long instant) {
-        return !areIn(state) && others.areRight(state, instant);
-    }
-
-    @Override
-    public long awaitLatest(TableState known, long reached, Supplier<TableState> fresh) {
-        return others.awaitLatest(known, reached, fresh);
-    }
-
-    @Override
-    public void requireNoDifference(TableState state, long instant) {
-        requireNone(state);
-        others.requireNoDifference(state, instant);
-    }
-
-    @Override
-    public LongConsumer checkOfFiles(TableState state, long instant) {
-        requireNone(state);
-        return others.checkOfFiles(state, instant);
+        return !areIn(state) && super.areRight(state, instant);
     }
 }

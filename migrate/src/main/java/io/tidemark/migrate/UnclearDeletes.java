@@ -19,8 +19,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -28,18 +26,17 @@ import java.util.stream.Collectors;
  * workers go on doing that in a rolling upgrade, so until the table is migrated each server checks every snapshot that it reads. The
  * migration expires the earlier ones that fail, and waits for the source to be rewritten if the latest does.
  */
-final class UnclearDeletes implements SourceDoubts {
+final class UnclearDeletes extends ChainedDoubts {
     private static final int SNAPSHOTS_AT_ONCE = 16;
 
     private final Means means;
-    private final SourceDoubts others;
     private final UnclearDeleteSearch search;
     private final NavigableSet<Long> sound = new ConcurrentSkipListSet<>();
     private volatile long withoutFloatsThrough;
 
     UnclearDeletes(Storage node, Means means, SourceDoubts others) {
+        super(others);
         this.means = means;
-        this.others = others;
         this.search = new UnclearDeleteSearch(node);
     }
 
@@ -101,7 +98,8 @@ final class UnclearDeletes implements SourceDoubts {
                                 .isPresent());
     }
 
-    private void requireNone(TableState table, long instant) {
+    @Override
+    void requireNone(TableState table, long instant) {
         if (!(table.snapshots().floorKey(instant) instanceof Long snapshot)
                 || snapshot <= withoutFloatsThrough
                 || sound.contains(snapshot)
@@ -136,23 +134,6 @@ final class UnclearDeletes implements SourceDoubts {
         } catch (TidemarkException unproven) {
             return false;
         }
-        return others.areRight(state, instant);
-    }
-
-    @Override
-    public long awaitLatest(TableState known, long reached, Supplier<TableState> fresh) {
-        return others.awaitLatest(known, reached, fresh);
-    }
-
-    @Override
-    public void requireNoDifference(TableState state, long instant) {
-        requireNone(state, instant);
-        others.requireNoDifference(state, instant);
-    }
-
-    @Override
-    public LongConsumer checkOfFiles(TableState state, long instant) {
-        requireNone(state, instant);
-        return others.checkOfFiles(state, instant);
+        return super.areRight(state, instant);
     }
 }

@@ -63,7 +63,6 @@ import java.util.stream.Stream;
  */
 public record Unerased(NodeContext node, TableState state) {
     private static final int MOST_SLOTS_TO_READ = 100;
-    private static final int FILES_ASKED_AT_ONCE = 1 << 18;
     private static final String PURGE = "run `tidemark clean --purge`";
     /** Records that take no file and no index entry out of the state. */
     private static final Set<Class<? extends Change>> KEEPING_VALUES = Set.of(

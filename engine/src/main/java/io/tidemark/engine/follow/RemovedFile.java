@@ -35,11 +35,6 @@ record RemovedFile(ObjectStore store, TableState state, String location) {
         return true;
     }
 
-    boolean isAsFollowed() {
-        return Presence.of(store, location) == Presence.THERE
-                && store.stat(location).filter(found -> !isReplacedBy(found)).isPresent();
-    }
-
     private boolean isReplacedBy(ObjectInfo found) {
         return state.retainedLives(location).anyMatch(file -> isOther(file.source(), found));
     }

@@ -80,10 +80,6 @@ public final class Omissions {
         row++;
     }
 
-    public boolean isOfAllRows(Column field) {
-        return ofAllRows.contains(field.id());
-    }
-
     /** Those that any row leaves out. */
     public Set<Integer> fields() {
         return where(rows -> true);
