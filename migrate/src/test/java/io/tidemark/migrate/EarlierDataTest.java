@@ -25,12 +25,14 @@ import io.tidemark.store.health.StoreHealth;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
+import io.tidemark.timeline.change.FollowingBegun;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.WakeSchedule;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -149,6 +151,22 @@ class EarlierDataTest {
             long anHourEarlier = HeaderNote.NUMBERED_UNTIL.in(raised.header()).orElseThrow() - 3_600_000;
             record(now, "earlier", TableAltered.noting(HeaderNote.NUMBERED_UNTIL, anHourEarlier));
             assertThat(unerased(now, "earlier")).isEmpty();
+        }
+    }
+
+    @Test
+    void aFollowedTableOnS3ReachesTheNewestLevelToo() {
+        logsAreOnS3 = true;
+        try (RunningServer now = current(FeatureLevel.LEAST)) {
+            create(now, "followed", List.of());
+            record(now, "followed", new FollowingBegun(SourceName.ofDelta(LAKE + "delta/"), "uuid"));
+
+            now.agreedLevel = FeatureLevel.NEWEST;
+
+            assertThat(now.server.unerasedUntilMigrated(awaitNewestLevel(now, "followed")))
+                    .singleElement()
+                    .asString()
+                    .contains("purge again after");
         }
     }
 

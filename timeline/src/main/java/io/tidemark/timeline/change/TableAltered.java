@@ -31,6 +31,7 @@ public record TableAltered(@Nullable ColumnAdded columns, Map<String, String> se
                 && set.size() == 1
                 && (HeaderNote.PASSED_MILLIS.in(set).isPresent()
                         || HeaderNote.PARTITION_ZONE.in(set).isPresent()
+                        || HeaderNote.NUMBERED_UNTIL.in(set).isPresent()
                         || HeaderNote.SOUND_FIRST_DELETES.in(set).isPresent());
     }
 

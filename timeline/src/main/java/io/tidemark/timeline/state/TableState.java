@@ -348,7 +348,8 @@ public record TableState(
         }
         if (Following.isInDoubt(this, at)) {
             throw ErrorCode.UNAVAILABLE.error("Table '" + name()
-                    + "' has differed from its source, and has yet to compare the snapshot of instant " + at);
+                    + "' is comparing its earlier snapshots with its source, and has yet to reach that of instant " + at
+                    + ". Try again shortly. The latest snapshot can be read meanwhile.");
         }
         if (Following.lacksDeletes(this)) {
             throw ErrorCode.UNAVAILABLE.error("Table '" + name() + "' is still taking in its source's deletes");
