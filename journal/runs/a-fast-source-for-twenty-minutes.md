@@ -15,4 +15,4 @@ At the end the store had 33 GB of the delete log, 9 of spares and 8 of shuffled 
 - **Merges of the delete log write ever more.** Each upsert leaves a dead row that nothing removes, and by the end merges wrote about 3 GB a minute, twins included. Up to minute 10 cleanup kept pace with that.
 - **Then nothing was deleted.** One job wrote 6 GB of shuffled keys under a single pin for over seven minutes, and the workers' requests tripled. By its time and its output it was the first background comparison with the source, though no log line says so. Objects that were written and replaced during it all stayed.
 
-Neither is mended. A pin for reading needs only the objects of its own state, so cleanup could take the later ones. That is a change to what may be deleted, and wants its own mutation.
+The second [is mended](../bugs/a-long-job-kept-all-garbage.md).

@@ -41,8 +41,6 @@ import org.slf4j.LoggerFactory;
 public final class Cleanup {
     private static final Logger LOG = LoggerFactory.getLogger(Cleanup.class);
     private static final int FILES_PER_RECORD = 1000;
-    private static final int OBJECTS_PER_REQUEST = 1000;
-    private static final int PARALLEL_DELETES = 2;
     private static final int PARALLEL_KEY_SETS = 8;
     private static final int LEAST_LISTS_PER_ROUND = 4;
     /** Looking for a list's files may take a thousand requests, so a round takes a share of the lists. */
@@ -352,27 +350,5 @@ public final class Cleanup {
                 .filter(location ->
                         PlanObjects.tooOld(state, location, term.scheduler().nowMillis()))
                 .collect(Collectors.toSet());
-    }
-
-    /** It takes no worker: these objects are garbage only in this server's store, and a worker may have another. */
-    public void sweep(Doomed doomed) {
-        if (doomed.locations().isEmpty()) {
-            return;
-        }
-        // A job that began earlier works on an earlier state, which may still name these objects.
-        term.awaitCondition(
-                () -> term.state().pins().headMap(doomed.instant(), true).isEmpty());
-        List<String> all = doomed.locations();
-        List<Integer> starts = Stream.iterate(0, start -> start < all.size(), start -> start + OBJECTS_PER_REQUEST)
-                .toList();
-        term.scheduler().map(starts, PARALLEL_DELETES, start -> {
-            if (!term.lifetime().alive()) {
-                throw Term.ended();
-            }
-            term.node()
-                    .store()
-                    .delete(List.copyOf(all.subList(start, Math.min(all.size(), start + OBJECTS_PER_REQUEST))));
-            return start;
-        });
     }
 }

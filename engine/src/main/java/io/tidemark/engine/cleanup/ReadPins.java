@@ -12,7 +12,11 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class ReadPins {
     public static final Duration LEASE = Duration.ofSeconds(15);
 
+    /** For a job that may go on to later states. */
+    public static final long ANY_INSTANT = Long.MAX_VALUE;
+
     private final Term term;
+    private final Map<Long, Long> lastInstants = new ConcurrentHashMap<>();
     private final Map<Long, Long> renewedNanos = new ConcurrentHashMap<>();
 
     public ReadPins(Term term) {
@@ -45,6 +49,19 @@ public final class ReadPins {
 
     public void renew(long pin) {
         renewedNanos.replace(pin, term.scheduler().nanoTime());
+    }
+
+    /** The pin's read will use no later state. Each renewal repeats that, since only this term knows it. */
+    public void limit(long pin, long lastInstant) {
+        if (lastInstants.put(pin, lastInstant) == null) {
+            term.changes().raise();
+        }
+        lastInstants.keySet().retainAll(renewedNanos.keySet());
+    }
+
+    /** Of the states that a pin's job reads. It also keeps its scratch under no later one. */
+    long lastInstantOf(Pin pin) {
+        return pin.kind().readsOnlyItsSnapshot() ? pin.id() : lastInstants.getOrDefault(pin.id(), ANY_INSTANT);
     }
 
     public void end(long pin) {

@@ -55,7 +55,8 @@ public record Leadership(
             Supplier<TableReader> reader) {
         IndexJobs indexes = new IndexJobs(term, entries);
         Builds builds = new Builds(term);
-        TableJobs jobs = new TableJobs(term, timeline, indexes, builds, newDeletes);
+        ReadPins readPins = new ReadPins(term);
+        TableJobs jobs = new TableJobs(term, timeline, indexes, builds, newDeletes, readPins);
         Follower follower = new Follower(term, room, hasName);
         // First, since no job may meet a file that the source has expired before the follower can explain that.
         follower.start();
@@ -67,7 +68,6 @@ public record Leadership(
         new PeakKeeper(term, ranks).start();
         AbsentStores absentStores = new AbsentStores(term, follower::retake);
         absentStores.start();
-        ReadPins readPins = new ReadPins(term);
         readPins.start();
 
         return new Leadership(

@@ -7,6 +7,8 @@ import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.cleanup.Checkpoints;
 import io.tidemark.engine.cleanup.Cleanup;
 import io.tidemark.engine.cleanup.CopyErasure;
+import io.tidemark.engine.cleanup.ReadPins;
+import io.tidemark.engine.cleanup.Sweep;
 import io.tidemark.engine.compaction.Compaction;
 import io.tidemark.engine.compaction.SmallFiles;
 import io.tidemark.engine.deletion.Deletions;
@@ -62,6 +64,7 @@ public final class TableJobs {
     private final Compaction compaction;
     private final SmallFiles smallFiles;
     private final Cleanup cleanup;
+    private final ReadPins readPins;
     private final Checkpoints checkpoints;
     private final Successors successors;
     private final Rounds compactRounds;
@@ -73,8 +76,10 @@ public final class TableJobs {
     private final Rounds twinRounds;
 
     /** Terms may be shorter than any interval, so each job picks up where the state shows that it had got to. */
-    public TableJobs(Term term, Timeline timeline, IndexJobs indexes, Builds builds, NewDeletes newDeletes) {
+    public TableJobs(
+            Term term, Timeline timeline, IndexJobs indexes, Builds builds, NewDeletes newDeletes, ReadPins readPins) {
         this.term = term;
+        this.readPins = readPins;
         this.keyIndexing = new KeyIndexing(term, builds);
         this.unreadable = new UnreadableFiles(term, new LostKeys(term));
         this.digests = new Digests(term);
@@ -207,7 +212,7 @@ public final class TableJobs {
             term.lifetime().attempt("Folding", () -> folding.review(effort));
         }
         Cleanup.Doomed doomed = markMakingRoom(retention, furthestHorizon, effort);
-        sweepBehindACheckpoint(doomed);
+        sweepBehindACheckpoint(doomed, patienceOf(effort));
         cleanup.repack(effort);
         if (effort != Effort.BACKGROUND) {
             cleanRounds.run(() -> checkpoints.replaceLog(effort == Effort.PURGE));
@@ -233,12 +238,12 @@ public final class TableJobs {
     /** Returns whether anything was deleted. */
     private boolean deleteUnnamed(Effort effort) {
         Cleanup.Doomed unnamed = cleanRounds.call(() -> cleanup.markUnnamed(effort));
-        sweepBehindACheckpoint(unnamed);
+        sweepBehindACheckpoint(unnamed, patienceOf(effort));
         return !unnamed.locations().isEmpty();
     }
 
     /** A log that loses a slot is cut back, and the state before that slot needs its objects. A full store must still be swept. */
-    private void sweepBehindACheckpoint(Cleanup.Doomed doomed) {
+    private void sweepBehindACheckpoint(Cleanup.Doomed doomed, Duration patience) {
         if (doomed.locations().isEmpty()) {
             return;
         }
@@ -249,7 +254,12 @@ public final class TableJobs {
                 throw e;
             }
         }
-        successors.sweep(doomed, cleanup::sweep);
+        successors.sweep(doomed, new Sweep(term, readPins, patience)::delete);
+    }
+
+    /** A round that waited for a long job would leave all the garbage that comes meanwhile. */
+    private Duration patienceOf(Effort effort) {
+        return effort == Effort.BACKGROUND ? cleanInterval().dividedBy(2) : Sweep.TO_THE_END;
     }
 
     /** What erasure needs beyond a round of cleanup. It is due once in each term, however short. */
@@ -355,12 +365,13 @@ public final class TableJobs {
             return;
         }
         if (!lifetime.attempt(
-                "Cleaning table " + first.name(), () -> sweepBehindACheckpoint(cleanup.markAsOf(first)))) {
+                "Cleaning table " + first.name(),
+                () -> sweepBehindACheckpoint(cleanup.markAsOf(first), Sweep.TO_THE_END))) {
             term.scheduler().after(cleanInterval(), () -> sweepInherited(first));
         } else if (lifetime.alive()) {
             lifetime.attempt("Erasing in table " + first.name(), () -> {
                 eraseIfDue();
-                sweepBehindACheckpoint(cleanup.markOverdue());
+                sweepBehindACheckpoint(cleanup.markOverdue(), Sweep.TO_THE_END);
             });
         }
     }

@@ -493,7 +493,7 @@ public final class TableReader {
     }
 
     private Verification verifyOnce(String indexName, @Nullable Long at) {
-        return source.whilePinned(state -> {
+        return source.whilePinned((state, goesNoFurther) -> {
             long indexId = ready(state.index(indexName)).id();
             long instant = at == null ? state.instant() : SnapshotInstants.resolve(state, at);
             state.checkReadable(instant);
@@ -503,13 +503,23 @@ public final class TableReader {
                 instant = settled.instant();
                 settled = views.settled(settled, instant, true);
             }
-            SourceVerdict withSource = source.compareWithSource(settled, instant);
-            return withSource.apply(views.recovering(
-                    settled,
-                    instant,
-                    view -> new Verifier(view, ready(view.state().index(indexId)), source.surveyors(view.state()))
-                            .verify(withSource.liveRows())));
+            goesNoFurther.accept(settled);
+            return verify(settled, instant, indexId);
         });
+    }
+
+    private Verification verify(TableState pinned, long instant, long indexId) {
+        SourceVerdict withSource = source.compareWithSource(pinned, instant);
+        Function<TableView, Verification> verifier =
+                view -> new Verifier(view, ready(view.state().index(indexId)), source.surveyors(view.state()))
+                        .verify(withSource.liveRows());
+        // A view may need a later state, which takes a pin of its own.
+        return withSource.apply(views.recovering(
+                pinned,
+                instant,
+                view -> view.state().instant() <= pinned.instant()
+                        ? verifier.apply(view)
+                        : source.whilePinned((later, _) -> views.recovering(later, instant, verifier))));
     }
 
     private Question question(
@@ -712,7 +722,7 @@ public final class TableReader {
         return dead;
     }
 
-    static Index ready(Index index) {
+    public static Index ready(Index index) {
         if (!index.ready()) {
             throw ErrorCode.NOT_READY.error("Cannot use the index '" + index.name() + "': "
                     + (index.building() ? "it is still building" : "it has failed: " + index.reason()));

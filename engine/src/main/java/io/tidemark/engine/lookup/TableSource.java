@@ -8,7 +8,7 @@ import io.tidemark.format.tail.FreshHashes;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -116,7 +116,12 @@ public interface TableSource {
     }
 
     /** Does long work on a fresh state, and keeps cleanup away from what that state names, where it can. */
-    default <T> T whilePinned(Function<TableState, T> work) {
-        return work.apply(fresh());
+    default <T> T whilePinned(PinnedWork<T> work) {
+        return work.on(fresh(), _ -> {});
+    }
+
+    interface PinnedWork<T> {
+        /** @param goesNoFurther is given the last state that the work will use, so that cleanup can take what is written later */
+        T on(TableState state, Consumer<TableState> goesNoFurther);
     }
 }

@@ -6,8 +6,6 @@ import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
-import io.tidemark.format.part.TablePaths;
-import io.tidemark.format.part.UploadName;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.TableState;
@@ -50,17 +48,16 @@ public final class Successors {
         List<String> forerunners =
                 doomed.locations().stream().filter(recordedDeletes).toList();
         sweep.accept(doomed.only(recordedDeletes.negate()));
+        // No successor began earlier than what it replaces.
         if (!forerunners.isEmpty()
-                && areSound(forerunners.stream().mapToLong(this::basisOf).min().orElseThrow(), doomed.instant())) {
+                && areSound(
+                        forerunners.stream()
+                                .mapToLong(term.state().paths()::basisOf)
+                                .min()
+                                .orElseThrow(),
+                        doomed.instant())) {
             sweep.accept(new Cleanup.Doomed(doomed.instant(), forerunners));
         }
-    }
-
-    /** The instant on which its writer began. No successor began earlier. */
-    private long basisOf(String location) {
-        TablePaths paths = term.state().paths();
-        return paths.pinOf(location)
-                .orElseGet(() -> paths.uploadOf(location).map(UploadName::basis).orElse(0L));
     }
 
     private boolean areSound(long firstPin, long lastPin) {

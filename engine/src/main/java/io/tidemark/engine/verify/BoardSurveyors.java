@@ -65,7 +65,7 @@ public final class BoardSurveyors implements Surveyors {
         return node.settings().taskRows();
     }
 
-    /** A cleanup that takes this name for garbage has begun after the caller's pin, and so waits for it. */
+    /** A cleanup that takes this name for garbage has begun after the caller's pin, which holds all that is written under its state. */
     @Override
     public Slice share(byte[] bytes) {
         String location = new Output(state.paths().workPrefix(state.instant()))

@@ -126,6 +126,7 @@ public final class WireTypes implements Smile.Subtypes {
             ReportDamagedRun.class,
             ReadPin.Take.class,
             ReadPin.Renew.class,
+            ReadPin.RenewUpTo.class,
             ReadPin.End.class,
             FollowCommand.AskForNames.class,
             FollowCommand.MeasureLag.class);

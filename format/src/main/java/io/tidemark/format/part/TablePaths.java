@@ -89,4 +89,10 @@ public record TablePaths(String tableId) implements Origin {
                 .matcher(location.startsWith(work()) ? HashPrefix.untagged(location.substring(work().length())) : "");
         return name.matches() ? OptionalLong.of(Long.parseLong(name.group(1))) : OptionalLong.empty();
     }
+
+    /** The instant on which an object's writer began, or 0 if its name does not tell. No earlier state names it. */
+    public long basisOf(String location) {
+        return pinOf(location)
+                .orElseGet(() -> uploadOf(location).map(UploadName::basis).orElse(0L));
+    }
 }

@@ -199,7 +199,27 @@ final class Mutations {
                     "pinned-inputs",
                     "A pin holds what its job reads",
                     "Delete without waiting for earlier jobs",
-                    new Edit("Cleanup", "term.state().pins().headMap(doomed.instant(), true).isEmpty()", "true")),
+                    new Edit("Sweep", ".mapToLong(reads::lastInstantOf)", ".mapToLong(_ -> NO_PIN)")),
+            new Mutation(
+                    "pinned-past",
+                    "Beside a long job, cleanup takes only what was written after that job's state",
+                    "Take the earlier objects too",
+                    new Edit("Sweep", "basisOf(location) > inUse", "basisOf(location) >= 0")),
+            new Mutation(
+                            "pinned-scratch",
+                            "A long read's pin holds what it writes under its last state",
+                            "Take that as soon as the read goes no further",
+                            new Edit("Sweep", "basisOf(location) > inUse", "basisOf(location) >= inUse"))
+                    .shownBy("LongPinTest"),
+            new Mutation(
+                            "pinned-later-state",
+                            "A read's pin holds later states until the read says which is its last",
+                            "Hold only the state in which it was taken",
+                            new Edit(
+                                    "ReadPins",
+                                    "getOrDefault(pin.id(), ANY_INSTANT)",
+                                    "getOrDefault(pin.id(), pin.id())"))
+                    .shownBy("LongPinTest"),
             new Mutation(
                     "pinned-outputs",
                     "A pin holds what its job writes",

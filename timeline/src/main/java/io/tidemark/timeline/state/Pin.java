@@ -4,8 +4,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The right of one job to write objects and commit them. Cleanup spares what is written under a pin, and waits for the
- * jobs that began before it. A building index is a pin of its own.
+ * The right of one job to write objects and commit them. Cleanup spares what is written under a pin, and what the
+ * jobs that began before it can read. A building index is a pin of its own.
  *
  * @param id the instant at which it was taken
  * @param fileIds the job's snapshot holds the file ids below this
@@ -45,6 +45,11 @@ public record Pin(
         /** Of a read that any server may run, so it outlasts a takeover. */
         LEASED,
         /** Has a {@link Deletion}, with which the next sequencer goes on. */
-        DELETE
+        DELETE;
+
+        /** Such a job may be long, and cleanup need not keep for it what later jobs and commits write. */
+        public boolean readsOnlyItsSnapshot() {
+            return this == READ || this == REWRITE;
+        }
     }
 }

@@ -28,6 +28,6 @@ final class BackedUpTable implements LiveTable {
 
     @Override
     public boolean whilePinned(BooleanSupplier work) {
-        return tables.hosted(id).whilePinned(_ -> work.getAsBoolean());
+        return tables.hosted(id).whilePinned((_, _) -> work.getAsBoolean());
     }
 }

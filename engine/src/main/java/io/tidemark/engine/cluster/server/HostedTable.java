@@ -36,11 +36,12 @@ import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -313,12 +314,20 @@ final class HostedTable implements TableSource {
     }
 
     @Override
-    public <T> T whilePinned(Function<TableState, T> work) {
+    public <T> T whilePinned(PinnedWork<T> work) {
         long pin = execute(new ReadPin.Take());
         Lifetime holding = new Lifetime(scheduler);
-        holding.repeat("Renewing pin " + pin, ReadPins.LEASE.dividedBy(4), () -> execute(new ReadPin.Renew(pin)));
+        AtomicReference<Command> renewal = new AtomicReference<>(new ReadPin.Renew(pin));
+        holding.repeat(
+                "Renewing pin " + pin,
+                ReadPins.LEASE.dividedBy(4),
+                () -> execute(Objects.requireNonNull(renewal.get())));
         try {
-            return work.apply(fresh());
+            return work.on(fresh(), last -> {
+                if (last.header().level() >= ReadPin.RenewUpTo.FEATURE_LEVEL) {
+                    renewal.set(new ReadPin.RenewUpTo(pin, last.instant()));
+                }
+            });
         } catch (DamagedObjectException damage) {
             // No pin holds the objects of a dropped table, for which this throws.
             fresh();

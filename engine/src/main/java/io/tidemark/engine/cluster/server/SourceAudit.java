@@ -108,7 +108,10 @@ final class SourceAudit {
     private Optional<Findings> compareAndMend(long instant, Function<TableState, Optional<Findings>> compare) {
         TableState known = table.known();
         Optional<Findings> found = SourceComparison.needsPin(known, host.node().settings())
-                ? table.whilePinned(state -> instant < state.horizon() ? Optional.empty() : compare.apply(state))
+                ? table.whilePinned((state, goesNoFurther) -> {
+                    goesNoFurther.accept(state);
+                    return instant < state.horizon() ? Optional.<Findings>empty() : compare.apply(state);
+                })
                 : compare.apply(known);
         if (found.isPresent() && !found.get().same()) {
             askToMend(instant);
