@@ -106,9 +106,9 @@ final class MisboundFiles extends ChainedDoubts {
     void requireNone(TableState table, long instant) {
         if (areIn(table)) {
             throw ErrorCode.UNAVAILABLE.error(
-                    "Release 0.3.0 may have taken other values than their partitions' from some files of table '"
+                    "Release 0.3.0 may have read wrong partition values from some files of table '"
                             + table.name()
-                            + "'. It can be read once they have been compared, which begins when every node has been"
+                            + "'. It can be read once those have been checked, which begins when every node has been"
                             + " upgraded and the cluster is at feature level " + AllMigrations.SEARCHED_LEVEL + ".");
         }
     }

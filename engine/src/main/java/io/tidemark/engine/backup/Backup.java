@@ -181,7 +181,7 @@ public final class Backup {
         return first.getValue()
                 .code()
                 .error(
-                        "The backup has these tables only as an earlier run left them, if at all: "
+                        "Cannot back up these tables, so the backup has at most an earlier copy of them: "
                                 + String.join(", ", named) + (failures.size() > named.size() ? " and more" : "")
                                 + ". Table '" + first.getKey() + "': "
                                 + first.getValue().getMessage(),

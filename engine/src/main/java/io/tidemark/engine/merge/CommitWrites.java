@@ -87,7 +87,7 @@ public final class CommitWrites {
         if (writes > most) {
             throw ErrorCode.TOO_LARGE.error(
                     "Cannot commit more than " + most + " rows at once to a table with latest_by, since"
-                            + " their keys would take over a third of the server's heap. Commit them in several, in any order.");
+                            + " their keys would take over a third of the server's heap. Split them into several commits, in any order.");
         }
         return writes * BYTES_PER_WRITE;
     }

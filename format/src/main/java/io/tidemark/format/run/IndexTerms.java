@@ -139,7 +139,7 @@ public record IndexTerms(List<Column> fields, Map<Integer, List<TextFunction>> f
                                                 + hintFor(field)
                                         : "Cannot take a key of '" + field.name() + "': it is "
                                                 + Types.name(field.type())
-                                                + ". That needs a variant or a map outside any list, whose values are not nested, and whose keys are text or such an integer."));
+                                                + ". That needs a variant or a map outside any list, whose values are not nested, and whose keys are text or integers that can hold this key."));
         if (!applied.isEmpty() && type != Type.Primitive.STRING) {
             throw ErrorCode.INVALID.error("Cannot apply " + applied.get(0).text() + " to '" + field.name() + "': it is "
                     + Types.name(type) + ", not string");

@@ -84,8 +84,8 @@ final class Conditions {
                 Column last = columns.getLast();
                 if (last.type() != Type.Primitive.STRING
                         || !(probes.of(last, lastOf(present(request, "contains"))) instanceof String text)) {
-                    throw ErrorCode.INVALID.error("Invalid contains: it finds text in text, and '" + last.name()
-                            + "' is " + Types.name(last.type()));
+                    throw ErrorCode.INVALID.error("Invalid contains: the column and the value must both be text. '"
+                            + last.name() + "' is " + Types.name(last.type()));
                 }
                 Values.check(Type.Primitive.STRING, text);
                 yield new Condition.Contains(text);

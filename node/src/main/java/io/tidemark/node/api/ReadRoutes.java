@@ -148,7 +148,7 @@ record ReadRoutes(Server server, Scheduler scheduler, IndexUse use, TimeTravel t
         if (request.value("contains").isPresent()) {
             if (options.order().ofIndex()) {
                 throw ErrorCode.INVALID.error(
-                        "Invalid lookup: contains gives its rows only by address. A query can order them.");
+                        "Invalid lookup: contains gives its rows only in address order. Use a query to order them.");
             }
             answer(exchange, request, target, options, reply, _ -> {}, schema -> {
                 Index index = target.justRead().index(Paths.index(exchange));

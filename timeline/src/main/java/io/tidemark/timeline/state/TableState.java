@@ -340,7 +340,7 @@ public record TableState(
         }
         if (SnapshotInstants.isUnusedName(this, at)) {
             throw ErrorCode.EXPIRED.error("Instant " + at + " has expired, or was never given out: table '" + name()
-                    + "' kept it for a snapshot of its source, and has not followed that one there");
+                    + "' reserved it for a snapshot of its source, but recorded none at that instant");
         }
         if (Following.hasLost(this, at)) {
             throw ErrorCode.EXPIRED.error("Instant " + at + " has expired: the source of table '" + name()
