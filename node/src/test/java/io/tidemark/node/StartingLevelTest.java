@@ -72,6 +72,22 @@ class StartingLevelTest {
     }
 
     @Test
+    void aRestingTableTakesTheFirstRequestForAnIndexThatNeedsTheNewLevel() {
+        Api held = cluster.start("both", "--feature-level", "" + FeatureLevel.LEAST);
+        held.createTable("awake", "", "n int").write("n\n1\n");
+        held.createTable("resting", "", "note string");
+        cluster.stopAll();
+        Api server = cluster.start("both", "--level-delay-seconds", "1");
+        Api.eventually()
+                .until(() ->
+                        server.table("awake").get("").ok().get("feature_level").asInt() == FeatureLevel.NEWEST);
+
+        server.table("resting")
+                .post("/indexes", "{'name': 'words', 'columns': ['words(note)']}")
+                .ok();
+    }
+
+    @Test
     void noNodeCanBeHeldBelowTheLeastLevel() {
         assertThatThrownBy(() -> cluster.start("both", "--feature-level", "4"))
                 .hasMessageContaining("Leave --feature-level out");

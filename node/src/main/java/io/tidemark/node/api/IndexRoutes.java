@@ -71,6 +71,8 @@ record IndexRoutes(Server server, Scheduler scheduler) {
             LateCopies copies = new LateCopies(server, target.table());
             plans.forEach(plan -> copies.checkIndexCreation(plan.name(), new HttpCaller(exchange).requestTag()));
         }
+        // The command holds its terms as text, so it does not show the level that they need.
+        plans.forEach(plan -> server.atLevel(plan.neededLevel(target.table().schema()), target.table()));
         List<?> copy = Stream.concat(
                         Stream.of("create"), plans.stream().flatMap(plan -> Stream.of(plan.name(), plan.columns())))
                 .toList();

@@ -3,6 +3,7 @@ package io.tidemark.timeline.change;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.format.run.Included;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.IndexTerms;
@@ -59,10 +60,21 @@ public record IndexPlanned(
     public void check(TableHeader table) {
         Names.check("index", name);
         IndexLimited.checkRate(maxRowsPerSecond);
-        FeatureLevel.checkAllows(table.level(), IndexTerms.parse(table.schema(), columns, "index"));
-        if (include != null) {
-            FeatureLevel.checkAllows(table.level(), IndexTerms.parseIncluded(table.schema(), include));
+        FeatureLevel.checkAllows(table.level(), allTerms(table.schema()));
+    }
+
+    /** The feature level that its terms need, as far as these columns show. Only the sequencer's columns can make them invalid. */
+    public int neededLevel(Schema known) {
+        try {
+            return FeatureLevel.neededBy(allTerms(known));
+        } catch (TidemarkException unknown) {
+            return FeatureLevel.FIRST;
         }
+    }
+
+    private List<IndexTerms> allTerms(Schema schema) {
+        IndexTerms indexed = IndexTerms.parse(schema, columns, "index");
+        return include == null ? List.of(indexed) : List.of(indexed, IndexTerms.parseIncluded(schema, include));
     }
 
     @Override
