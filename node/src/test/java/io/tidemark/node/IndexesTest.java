@@ -217,6 +217,21 @@ class IndexesTest {
     }
 
     @Test
+    void aLookupOfTrigramsSaysWhyItsIndexIsNotReady(@TempDir Path dir) {
+        try (TestCluster own = new TestCluster(dir)) {
+            Api table = own.start("server").createTable("t", "", "name string");
+            table.write("name\nSmith\n");
+            table.post("/indexes", "{'name': 'i', 'columns': ['trigrams(name)']}")
+                    .ok();
+            assertThat(table.lookup("i", "{'contains': 'mit'}").fails(409, "not_ready"))
+                    .contains("still building");
+            table.post("/indexes/i/abort", "").ok();
+            assertThat(table.lookup("i", "{'contains': 'mit'}").fails(409, "not_ready"))
+                    .contains("failed", "aborted");
+        }
+    }
+
+    @Test
     void onlyAReadyIndexServes(@TempDir Path dir) {
         try (TestCluster own = new TestCluster(dir)) {
             Api table = own.start("server").createTable("t", "", "n int");

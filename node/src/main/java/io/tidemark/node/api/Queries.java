@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.engine.query.Query;
 import io.tidemark.format.key.TextFunction;
@@ -131,10 +132,7 @@ final class Queries {
 
     /** A lookup of a part of a text is a query that its index narrows. Values for the terms before its trigrams come first. */
     static Query ofLookup(Fields request, Schema schema, Index index, Supplier<InputRules> rules) {
-        String name = index.name();
-        if (!index.ready()) {
-            throw ErrorCode.NOT_READY.error("Cannot use the index '" + name + "': it is not ready");
-        }
+        String name = TableReader.ready(index).name();
         List<String> texts = index.spec().terms().texts();
         JsonNode given = request.value("contains").orElseThrow();
         List<JsonNode> values = given.isArray() ? given.valueStream().toList() : List.of(given);

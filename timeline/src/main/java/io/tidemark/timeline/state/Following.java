@@ -88,8 +88,13 @@ public record Following(
     }
 
     public TidemarkException replaced() {
-        return ErrorCode.INVALID.error(source + " was dropped, and another table has its "
-                + (source.delta() ? "place" : "name") + ". Drop this table and follow that one.");
+        return ErrorCode.INVALID.error(
+                source.delta()
+                        ? source + " was dropped, and another table has its place. Drop this table and follow that one."
+                        : source
+                                + " was dropped or renamed, and another table has its name. If it was renamed, give the new"
+                                + " name with 'tidemark table alter --source', which keeps the indexes."
+                                + " Otherwise drop this table and follow that one.");
     }
 
     public Notes noted() {
