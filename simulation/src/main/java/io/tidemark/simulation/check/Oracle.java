@@ -77,6 +77,7 @@ public final class Oracle implements StoreWatcher {
 
     private final Map<Long, Set<String>> neededByInstant = new HashMap<>();
     private final Map<String, Write> writes = new HashMap<>();
+    private final Map<String, Long> acknowledgedBefore = new HashMap<>();
     private final Map<String, Question> deletions = new HashMap<>();
     private final Set<String> begunDeletions = new HashSet<>();
     private final Set<String> harmedDeletions = new HashSet<>();
@@ -158,6 +159,7 @@ public final class Oracle implements StoreWatcher {
 
     public void expect(Write write) {
         writes.put(write.requestId(), write);
+        acknowledgedBefore.put(write.requestId(), acknowledged());
     }
 
     public void expectDeletion(String requestId, Question condition) {
@@ -273,7 +275,8 @@ public final class Oracle implements StoreWatcher {
             case INVALID -> {
                 if (refusesToChoose(error)) {
                     Violation.unless(
-                            model.mayHaveToChoose(write),
+                            model.mayHaveToChoose(
+                                    write, Objects.requireNonNull(acknowledgedBefore.get(write.requestId()))),
                             () -> "Request " + write.requestId() + " had no choice to make: " + error.getMessage());
                     return;
                 }

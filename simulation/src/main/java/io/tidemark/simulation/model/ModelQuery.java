@@ -34,6 +34,7 @@ public record ModelQuery(
         Part where, List<Sort> order, List<ModelTerm> groups, int rowsOfAGroup, List<ModelTerm> columns) {
     private static final List<String> SINGLE = List.of("id", "leg", "serial", "tag", "lower(tag)", "load.code");
     private static final List<String> ANY = List.of("id", "leg", "tag", "load.code", "lower(load.parcels[].code)");
+    private static final Part EVERY_ROW = new Part("and", List.of(), null);
 
     public record Sort(ModelTerm term, boolean descending) {}
 
@@ -87,7 +88,7 @@ public record ModelQuery(
                 .filter(Index::ready)
                 .flatMap(index -> index.spec().terms().texts().stream())
                 // An index also answers for the text under its functions.
-                .map(term -> dice.chance(0.3) ? term.replaceAll("\\w+\\(|\\)", "") : term)
+                .map(term -> dice.chance(0.3) ? withoutFunctions(term) : term)
                 .toList();
         Supplier<String> any = () -> dice.oneOf(indexed.isEmpty() || dice.chance(0.2) ? ANY : indexed);
         Supplier<ModelTerm> single = () -> {
@@ -107,8 +108,29 @@ public record ModelQuery(
                                 schema, schema.columns().get(term.position()).name()))
                         .distinct()
                         .toList();
-        Part where = dice.chance(0.15) ? new Part("and", List.of(), null) : randomPart(dice, model, schema, any, 2);
+        Part where = dice.chance(0.15) ? EVERY_ROW : randomPart(dice, model, schema, any, 2);
         return new ModelQuery(where, order, groups, dice.between(1, 2), columns);
+    }
+
+    /** It has the order of an index's first term, whose ties it breaks by another. Few random queries get that plan. */
+    public static ModelQuery inOrderOf(Dice dice, Schema schema, IndexSpec index) {
+        Supplier<ModelTerm> single = () -> ModelTerm.of(schema, dice.oneOf(SINGLE));
+        List<Sort> order = Stream.of(ModelTerm.of(schema, index.terms().texts().getFirst()), single.get())
+                .distinct()
+                .map(term -> new Sort(term, dice.nextBoolean()))
+                .toList();
+        List<ModelTerm> groups = dice.nextBoolean() ? List.of() : List.of(single.get());
+        return new ModelQuery(EVERY_ROW, order, groups, dice.between(1, 2), List.of());
+    }
+
+    /** It has one condition, on the text under the functions of an index's first term. */
+    public static ModelQuery underFunctionsOf(Dice dice, TableModel model, Schema schema, IndexSpec index) {
+        String text = withoutFunctions(index.terms().texts().getFirst());
+        return new ModelQuery(randomPart(dice, model, schema, () -> text, 0), List.of(), List.of(), 1, List.of());
+    }
+
+    private static String withoutFunctions(String term) {
+        return term.replaceAll("\\w+\\(|\\)", "");
     }
 
     private static Part randomPart(Dice dice, TableModel model, Schema schema, Supplier<String> terms, int depth) {

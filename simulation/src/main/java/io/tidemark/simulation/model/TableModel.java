@@ -3,6 +3,7 @@ package io.tidemark.simulation.model;
 import io.tidemark.simulation.world.Violation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -93,12 +94,14 @@ public final class TableModel {
         rowsByInstant.put(instant, rows);
     }
 
-    /** Whether the write updates a key that has had rows which differ in a column that the update leaves alone. */
-    public boolean mayHaveToChoose(Write write) {
+    /** Whether the write updates a key that, at some instant from that one on, had rows which differ in a column that it leaves alone. */
+    public boolean mayHaveToChoose(Write write, long from) {
+        Collection<List<List<@Nullable Object>>> versions =
+                rowsByInstant.tailMap(rowsByInstant.floorKey(from)).values();
         return write.cargo().stream()
                 .filter(cargo -> cargo.kind() == Cargo.Kind.UPDATES)
                 .anyMatch(cargo -> cargo.rows().stream()
-                        .anyMatch(given -> rowsByInstant.values().stream()
+                        .anyMatch(given -> versions.stream()
                                 .anyMatch(rows ->
                                         updated(rows, given, cargo.named()).size() > 1)));
     }

@@ -3,7 +3,9 @@ package io.tidemark.simulation.workload;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
@@ -56,8 +58,13 @@ final class Reader {
                 client.verify(index.name());
                 world.reach(RarePath.INDEX_VERIFIED);
             } else if (dice.chance(0.3)) {
+                Index suited = index;
                 index = null;
-                query(state, options);
+                if (suited != null && suited.ready() && dice.nextBoolean()) {
+                    querySuiting(state.schema(), suited.spec(), options);
+                } else {
+                    query(state, options);
+                }
             } else if (index != null && index.spec().layout() == Layout.SORTED && dice.chance(0.3)) {
                 count(Question.random(dice, oracle.model(), state.schema(), index), options);
             } else {
@@ -106,6 +113,15 @@ final class Reader {
                 dice.nextBoolean() ? options.withLimit(dice.between(3, 20)) : options,
                 dice.chance(0.2) ? dice.millis(20, 3000) : Duration.ZERO);
         world.reachIf(Objects.requireNonNull(reply.stats().indexes()).size() > 1, RarePath.QUERY_OF_SEVERAL_INDEXES);
+    }
+
+    private void querySuiting(Schema schema, IndexSpec index, ReadOptions options) {
+        boolean hasOrder = index.layout() == Layout.SORTED && !index.terms().ofElements();
+        boolean hasFunction = index.terms().texts().getFirst().endsWith(")");
+        ModelQuery query = hasOrder && (!hasFunction || dice.chance(0.3))
+                ? ModelQuery.inOrderOf(dice, schema, index)
+                : ModelQuery.underFunctionsOf(dice, oracle.model(), schema, index);
+        client.query(query, options.withLimit(dice.between(3, 10)), Duration.ZERO);
     }
 
     private void count(Question question, ReadOptions options) {

@@ -22,7 +22,8 @@ final class RowMaker {
             new ColumnDefinition("load", "struct<code:string,parcels:list<struct<code:string,kg:long>>>", false);
 
     private static final List<String> CODES = Arrays.asList(null, "", "N1", "n1", "N 1", "n12", "É", "é");
-    private static final List<String> TAGS = Arrays.asList(null, "", "N1", "N1 2", "N2", "é", "\uE000", "\uD840\uDC00");
+    private static final List<String> TAGS =
+            Arrays.asList(null, "", "N1", "n1", "N1 2", "N2", "é", "\uE000", "\uD840\uDC00");
     private static final int FIRST_COLUMNS = 5;
 
     private final Dice dice;
