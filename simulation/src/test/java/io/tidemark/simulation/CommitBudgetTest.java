@@ -148,9 +148,11 @@ class CommitBudgetTest {
         });
     }
 
-    /** It has to find the log's end, and the sequencer reads the footer again. */
-    @Test
-    void throughAnotherServerANamedFileCostsOneMore() {
+    /** It has to find the log's end, and the sequencer reads the footer again. See journal/decisions/the-way-to-a-commit.md. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void throughAnotherServerANamedFileCostsOneMore(boolean onOneMachine) {
+        turns.onOneMachine(onOneMachine);
         onATable(sequencer -> {
             writeWideFile(sequencer.table("t"), FILE);
             Turns.Node other = turns.startServer();

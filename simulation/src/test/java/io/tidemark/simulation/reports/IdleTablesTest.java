@@ -16,7 +16,6 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.lookup.ReadOptions;
-import io.tidemark.engine.source.Sources;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.source.ModelSource;
@@ -54,7 +53,7 @@ import org.junit.jupiter.api.Test;
 /** The budget of an idle table, on two servers. All tables follow one source, which counts the looks. */
 class IdleTablesTest {
     private static final Schema PLAIN = Story.schema(List.of(), "id string", "leg long");
-    private static final Duration CYCLE = Sources.GAP_WHILE_IDLE;
+    private static final Duration CYCLE = Duration.ofSeconds(30);
     private static final Duration LONGEST_LAG = Duration.ofSeconds(35);
     private static final int TABLES = 40;
 

@@ -217,6 +217,30 @@ class ManyFilesTest {
                 });
     }
 
+    @Test
+    void aTakeoverReadsNoPageAndNoFile() {
+        Story.tell(2, PLAIN, Retention.DEFAULT, SETTINGS, story -> {
+            story.client.commit(story.client.newRequest(files(story, 40), false));
+            story.cleanAll();
+            assertThat(pages(story)).hasSizeGreaterThanOrEqualTo(20);
+            story.cluster
+                    .servers()
+                    .forEach(server -> story.outcomeOf(
+                            story.meanwhile(other -> other.through(server).table())));
+            long epoch = story.state().leader().epoch();
+            List<String> subjects = new ArrayList<>();
+            story.hold(call -> !subjects.add(call.subject()));
+
+            story.cluster.sequencer().crash();
+            story.await("a successor", () -> story.state().leader().epoch() > epoch);
+            story.client.process().sleep(Duration.ofSeconds(2));
+
+            assertThat(subjects)
+                    .anyMatch(subject -> subject.contains("-ballot-"))
+                    .noneMatch(subject -> subject.contains("/pages/") || subject.endsWith(".parquet"));
+        });
+    }
+
     private static List<ObjectInfo> pages(Story story) {
         return story.client.store().list(TableLog.folderOf(story.state().id()) + "pages/", Integer.MAX_VALUE);
     }
