@@ -112,13 +112,19 @@ final class StoredCluster implements AutoCloseable {
         }
     }
 
-    void load(Path file) throws IOException {
+    /** By their buckets and locations. */
+    static Map<String, byte[]> objectsIn(Path file) throws IOException {
         Map<String, byte[]> objects = new TreeMap<>();
         try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(file))) {
             for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
                 objects.put(entry.getName(), zip.readAllBytes());
             }
         }
+        return objects;
+    }
+
+    void load(Path file) throws IOException {
+        Map<String, byte[]> objects = objectsIn(file);
         objects.keySet().parallelStream().forEach(name -> {
             String[] bucketAndLocation = name.split("/", 2);
             bucket(bucketAndLocation[0]).put(bucketAndLocation[1], objects.get(name));

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
@@ -26,7 +27,8 @@ import java.util.Set;
 public final class BackupPlace {
     private static final String MARK = LayoutDescriptor.FOLDER + "backup";
     private static final Envelope FORMAT = new Envelope("TMBK", 1);
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ObjectMapper JSON =
+            new ObjectMapper().enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
     private static final Set<String> LAYOUT = Set.of(MARK, LayoutDescriptor.CLAIM, LayoutDescriptor.DESCRIPTOR);
 
     /** A restored cluster and a trial have the original's claim, but another era. */

@@ -584,6 +584,10 @@ public final class ParquetFiles {
     }
 
     private static Trailer committedTrailer(ParquetSource source, LongFunction<byte[]> bytesFrom) {
+        if (source.footerLength() < 0 || source.footerLength() > source.size()) {
+            throw new DamagedObjectException(
+                    source.location(), "the table's record of its footer does not fit its size");
+        }
         long start = source.size() - source.footerLength();
         Trailer trailer = new Trailer(source.location(), start, bytesFrom.apply(start));
         if (trailer.checksum() != source.footerChecksum()) {

@@ -1,6 +1,7 @@
 package io.tidemark.format.vector;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Since;
 import io.tidemark.store.Slice;
 import java.util.List;
@@ -33,7 +34,13 @@ public record DeleteLogShard(
     }
 
     long instantOf(long stored) {
-        return instants == null ? stored : instants.get(Math.toIntExact(stored));
+        if (instants == null) {
+            return stored;
+        }
+        if (stored < 0 || stored >= instants.size()) {
+            throw new DamagedObjectException(slice.location(), "it has a delete of a step that the table lacks");
+        }
+        return instants.get((int) stored);
     }
 
     public long first() {

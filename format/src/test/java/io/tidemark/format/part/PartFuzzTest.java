@@ -46,7 +46,7 @@ class PartFuzzTest {
     void aSidecarGivesItsKeysOrReportsDamage() throws InterruptedException {
         MemoryStore store = new MemoryStore();
         List<PartToken> tokens = IntStream.of(1, 2, 40, 256, 600)
-                .mapToObj(rows -> write(store, rows))
+                .mapToObj(rows -> write(store, TABLE, rows))
                 .toList();
         List<byte[]> sidecars =
                 tokens.stream().map(token -> store.get(token.sidecarLocation())).toList();
@@ -71,25 +71,49 @@ class PartFuzzTest {
         });
     }
 
-    private static PartToken write(MemoryStore store, int rows) {
+    @Test
+    void soDoesOneWithRanks() throws InterruptedException {
+        MemoryStore store = new MemoryStore();
+        Schema schema =
+                Schemas.withLatestBy(Schemas.withColumn(SCHEMA, new ColumnDefinition("at", "long", false)), "at");
+        TableSpec table = new TableSpec("t1", 7, schema, List.of());
+        PartToken token = write(store, table, 5);
+        byte[] sound = store.get(token.sidecarLocation());
+        Fuzz.run("sidecars with ranks", 1_000, (fuzz, random) -> {
+            store.put(token.sidecarLocation(), Damage.behindChecksums(sound, random));
+            fuzz.read(
+                            error -> error.getMessage().contains(token.name().toString()),
+                            () -> loaderOf(store).loadOffer(table, token))
+                    .map(OfferedPart::ranked)
+                    .ifPresent(keys ->
+                            assertThat(keys.digests()).hasSize(2 * keys.ranks().values().length));
+        });
+    }
+
+    private static PartToken write(MemoryStore store, TableSpec table, int rows) {
         try (SystemScheduler scheduler = new SystemScheduler()) {
             return PartToken.parse(new PartWriter(store, scheduler)
                     .write(
-                            TABLE,
+                            table,
                             PartKind.ROWS,
                             LongStream.range(0, rows)
-                                    .mapToObj(id -> new Object[] {"P" + id % 30, id})
+                                    .mapToObj(id -> Arrays.copyOf(
+                                            new Object[] {"P" + id % 30, id, id},
+                                            table.schema().columns().size()))
                                     .iterator()));
         }
     }
 
     private static Part load(MemoryStore store, PartToken token) {
-        return new PartLoader(store, Fuzz.INLINE, new ParquetFiles(store, Fuzz.INLINE, Fuzz.emptyCache()))
-                .load(TABLE, token);
+        return loaderOf(store).load(TABLE, token);
+    }
+
+    private static PartLoader loaderOf(MemoryStore store) {
+        return new PartLoader(store, Fuzz.INLINE, new ParquetFiles(store, Fuzz.INLINE, Fuzz.emptyCache()));
     }
 
     private static List<Supplier<Object>> reads(MemoryStore store, Part part) {
-        KeySetReader keys = new KeySetReader(store, new SystemScheduler(), Fuzz.emptyCache());
+        KeySetReader keys = new KeySetReader(store, Fuzz.INLINE, Fuzz.emptyCache());
         int rows = part.keys().count();
         List<Supplier<Object>> reads = new ArrayList<>();
         reads.add(() -> Arrays.stream(keys.hashes(part.keys())).boxed().toList());

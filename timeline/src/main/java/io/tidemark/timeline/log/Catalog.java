@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /**
  * Maps table names to ids. {@code catalog/NAME/G} holds the id of the G-th table of that name; the next can be created
@@ -24,6 +25,7 @@ public final class Catalog {
     /** Each costs a read, and a table that is made every night has thousands. */
     private static final int GENERATIONS_SEARCHED = 16;
 
+    private static final Pattern TABLE_ID = Pattern.compile("[\\w-]+");
     private static final String FOLDER = "catalog/";
     private static final String OLDER = FOLDER + "@older/";
     private static final StoredForm<Entry> ENTRY = new StoredForm<>(new Envelope("TMCT", 1), Entry.class);
@@ -111,6 +113,10 @@ public final class Catalog {
     }
 
     private Entry read(String location) {
-        return ENTRY.decode(store.get(location), location);
+        Entry entry = ENTRY.decode(store.get(location), location);
+        if (entry.tableId() == null || !TABLE_ID.matcher(entry.tableId()).matches()) {
+            throw new DamagedObjectException(location, "it does not hold the id of a table");
+        }
+        return entry;
     }
 }
