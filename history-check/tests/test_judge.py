@@ -38,6 +38,12 @@ DOCTORED: dict[str, tuple[str, Json, int, Promise]] = {
     "two commits share an instant": ("held", {"instant": 6}, 200, Promise.COMMITS_ONCE),
     "a commit goes before an instant that was read": ("held", {"instant": 7}, 200, Promise.COMMITS_ONCE),
     "two servers show different events": ("timeline again", events(event(6, 13, "r2")), 200, Promise.ONE_HISTORY),
+    "only one server shows an ignored write": (
+        "timeline again",
+        events(EVENTS[1] | {"ignored": 1}),
+        200,
+        Promise.ONE_HISTORY,
+    ),
     "the timeline has a commit twice": ("timeline again", events(event(9, 21, "r5")), 200, Promise.ONE_HISTORY),
     "the timeline has a refused commit": ("timeline again", events(event(9, 21, "r4")), 200, Promise.ONE_HISTORY),
     "a commit has another instant": ("timeline", events(event(2, 5, "r1")), 200, Promise.ONE_HISTORY),

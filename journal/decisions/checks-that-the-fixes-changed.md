@@ -102,3 +102,14 @@ This covers the changed and removed lines of tests, judges and mutations up to 9
 | "Some repeats need a header" replaces "with one exception" for late copies | The words are as strong, and more requests are guarded. But one guard is **laxer** than at bd6330c8: a [late setting that was never answered](../bugs/a-trim-refused-the-repeat-of-a-setting.md) passes after a trim. That mended a false refusal, and is now a known issue. |
 
 [Older allowances](promises-and-tests-that-gave-way.md) have their own table, and two of them are still too wide.
+
+## Before 0.6.0
+
+| Change | Verdict |
+| --- | --- |
+| ca341f567: the model fails an update that [chooses among a key's rows](../bugs/an-update-chose-among-duplicates.md) | Stricter. It used to take the last row for right. |
+| The same commit: the oracle excuses the refusal of such an update | It was **wider than its reason**, since rows that had differed at any time excused it for good. They must now have differed at some instant since the request was made. |
+| ca699c45f: a load need not show [a deletion that matched nothing](../bugs/the-judge-wanted-a-snapshot-of-an-empty-deletion.md) | The old check was wrong, and the new one is as strict on every deletion that kills a row. The model decides which do, and not the server's reply. |
+| ab3c6bb10: an event with no `ignored` counts as one with 0 | As strict on what events say: a missing field still differs from any other number, and a new case shows it. The only difference that passes is between no field and 0, which two releases must have. |
+| 8e48f5078: a refusal of `latest_by` for the feature level is excused only until the nodes have had 10 calm seconds | Stricter. While faults follow each other closely the excuse lasts, though the client has by then seen a table at level 6. |
+| b0e7c8ed7: `bin/test-release` tries the wheel with [a program of its own](../bugs/the-release-check-ran-an-example-that-had-changed.md) | As strict, since it is the program that ran before, and `python/run test` runs the manual's examples on a wheel. But both forms ignored the program's exit status, and `[2]` matched only the printed page. The check now also needs a clean exit and the lookup's row. |

@@ -27,6 +27,19 @@ These are turns, counted by `Turns` with no clock. The log's own change is not a
 
 So the budgets hold, but for the third row on AWS, which misses by one. The aim of one fewer is met only by a named file on a self-hosted store.
 
+## Why the budget is six through another server
+
+That server spends one turn on the footer, beside its fresh read, since it checks the file's columns, units and path. The sequencer then reads the footer again, the keys, puts them, and takes the slot's two turns.
+So on AWS such a commit takes six turns where the design allows five, and `CommitBudgetTest` holds it to six. Elsewhere six is the design's number. None of these was built:
+
+| Option | What stands in the way |
+| --- | --- |
+| Forward the request unchecked, so that only the sequencer reads the footer | The checks belong to the server that took the request, with its allowed places. It is a new request between servers, and a server of 0.5.0 needs the old way beside it. |
+| Send the footer with the forwarded commit | A new field in a message, with a limit, since a footer can have megabytes. |
+| Tell the sequencer to read the footer early | A new request for every such commit, and a read of a path that nobody has checked yet. |
+
+Correctness does not demand the turn, so this is a miss that we accepted. It costs about 30 ms of 275 (arithmetic), and each way to remove it changes what servers send each other, which we would not do just before a release. The first option is the one to build.
+
 ## On the customer's table
 
 `bench customer --files 240 --workers 2 --load ingest --way import` ran on a quiet EPYC machine of 32 cores, on a self-hosted store's path. The two commits ran by turns, three times each, with new seeds, and every answer was right.

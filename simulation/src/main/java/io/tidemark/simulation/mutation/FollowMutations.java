@@ -189,7 +189,7 @@ final class FollowMutations {
                     "tail-step-instants",
                     "A logged position delete has the instant of its own step",
                     "Give all that of the record's first",
-                    new Edit("DeleteLogShard", "instants.get(Math.toIntExact(stored))", "instants.get(0)")),
+                    new Edit("DeleteLogShard", "instants.get((int) stored)", "instants.get(0)")),
             new Mutation(
                     "tail-in-comparisons",
                     "A comparison with the source counts the rows that the tail kills",
