@@ -21,3 +21,10 @@ We had run only the tests of the engine.
 The paths' columns and the units of times stay ordinary properties, since clients read them.
 
 **One rig for the known bugs.** Their six rigs and two helpers had 1,005 lines, and the one that replaces them has about 330. All 22 scripts behaved as before, also with `--control`.
+
+## The arrows into `cluster`
+
+No two packages formed a cycle, but twelve of the engine's top packages still named `cluster`, which lies above them. All those arrows led to `cluster.dispatch` and `cluster.rpc`, which lease tasks and carry their results, and know no job.
+They lay in the wrong folder, so they are now `engine.dispatch` and `engine.rpc`. Only imports changed, and `ArchitectureTest` now also counts each top package as one with those below it.
+
+Maven modules for reading, building, following and upkeep were the other option. The groups are not layers: `lookup` uses `verify`, `follow` uses `build` and `cleanup`, and `cleanup` uses `lookup`. Splitting them would have meant moving logic just before a release, so the engine stays one module.

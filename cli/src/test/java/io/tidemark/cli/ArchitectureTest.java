@@ -102,6 +102,12 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
+    /** With the packages below each one counted as part of it, so that no job reaches up into the cluster. */
+    @Test
+    void theEnginesTopPackagesHaveNoCycles() {
+        slices().matching("io.tidemark.engine.(*)..").should().beFreeOfCycles().check(CLASSES);
+    }
+
     /** Otherwise it takes a {@link Storage}, or is a {@link StorageTask}. */
     @Test
     void aClassThatTakesTheWholeNodeNeedsMoreThanItsStorage() {

@@ -9,7 +9,7 @@ import io.tidemark.client.http.Servers;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.rpc.Message;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Security;
 import java.io.BufferedReader;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.tidemark.core.FeatureLevel;
-import io.tidemark.engine.cluster.rpc.ServerDirectory;
+import io.tidemark.engine.rpc.ServerDirectory;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.store.FolderStore;
 import java.io.IOException;

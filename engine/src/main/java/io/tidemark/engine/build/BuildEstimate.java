@@ -3,7 +3,7 @@ package io.tidemark.engine.build;
 import io.tidemark.core.HeapGate;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Storage;
-import io.tidemark.engine.cluster.dispatch.TaskBoard;
+import io.tidemark.engine.dispatch.TaskBoard;
 import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.RunSample;

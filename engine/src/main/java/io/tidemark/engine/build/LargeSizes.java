@@ -1,6 +1,6 @@
 package io.tidemark.engine.build;
 
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.run.Cut;
 import io.tidemark.format.run.Layout;

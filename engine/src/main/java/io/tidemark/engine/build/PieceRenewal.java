@@ -1,7 +1,7 @@
 package io.tidemark.engine.build;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;

@@ -1,7 +1,7 @@
 package io.tidemark.engine.build;
 
 import io.tidemark.engine.Settings;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.run.Cut;
 import io.tidemark.format.run.Layout;

@@ -1,7 +1,7 @@
 package io.tidemark.engine.cleanup;
 
 import io.tidemark.core.FeatureLevel;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
 import java.time.Duration;

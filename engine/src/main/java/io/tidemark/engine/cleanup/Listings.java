@@ -1,7 +1,7 @@
 package io.tidemark.engine.cleanup;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.NamedObjects;

@@ -3,7 +3,7 @@ package io.tidemark.engine.commit;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.cluster.dispatch.TaskBoard;
+import io.tidemark.engine.dispatch.TaskBoard;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.parquet.FooterPacks;

@@ -2,10 +2,10 @@ package io.tidemark.engine.commit;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Storage;
-import io.tidemark.engine.cluster.dispatch.TaskBoard;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
-import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.dispatch.TaskBoard;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.parquet.Binding;

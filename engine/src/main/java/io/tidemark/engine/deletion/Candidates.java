@@ -2,7 +2,7 @@ package io.tidemark.engine.deletion;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.lookup.Condition;

@@ -3,7 +3,7 @@ package io.tidemark.engine.deletion;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.folding.Folding;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;

@@ -2,8 +2,8 @@ package io.tidemark.engine.folding;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.build.IndexTasks;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.compaction.CompactionPlan;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;

@@ -1,7 +1,7 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.state.TableState;

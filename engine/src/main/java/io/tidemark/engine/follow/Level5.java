@@ -5,7 +5,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.build.IndexTasks;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;

@@ -7,7 +7,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
-import io.tidemark.engine.cluster.dispatch.TaskBoard;
+import io.tidemark.engine.dispatch.TaskBoard;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.source.Census;
 import io.tidemark.engine.source.SourceHead;

@@ -2,9 +2,9 @@ package io.tidemark.engine.follow;
 
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.FileRoom;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
-import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.parquet.FooterPacks;

@@ -2,10 +2,10 @@ package io.tidemark.engine.follow;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Lifetime;
-import io.tidemark.engine.cluster.dispatch.TaskBoard;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
-import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.dispatch.TaskBoard;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package io.tidemark.engine.index;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.task.Lane;

@@ -4,7 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.build.MergeRange;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;

@@ -2,7 +2,7 @@ package io.tidemark.engine.index;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.build.IndexTasks;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;

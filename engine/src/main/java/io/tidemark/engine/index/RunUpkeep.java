@@ -4,7 +4,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.RunIds;
 import io.tidemark.engine.build.IndexTasks;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;

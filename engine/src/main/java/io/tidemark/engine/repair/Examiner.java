@@ -5,7 +5,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;

@@ -1,6 +1,6 @@
 package io.tidemark.engine.settling;
 
-import io.tidemark.engine.cluster.dispatch.WorkerNames;
+import io.tidemark.engine.dispatch.WorkerNames;
 import io.tidemark.format.key.HashRange;
 import io.tidemark.format.key.KeyHash;
 import java.nio.charset.StandardCharsets;

@@ -2,7 +2,7 @@ package io.tidemark.engine.settling;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.build.IndexTasks;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.folding.DeleteLogMerge;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;

@@ -2,7 +2,7 @@ package io.tidemark.engine.settling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.engine.cluster.dispatch.WorkerNames;
+import io.tidemark.engine.dispatch.WorkerNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,12 +1,12 @@
 package io.tidemark.iceberg.transfer;
 
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.columns.DurationUnits;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.columns.PartitionFolder;
 import io.tidemark.engine.columns.PathValues;
 import io.tidemark.engine.commit.FooterSteps;
+import io.tidemark.engine.dispatch.TaskBoard;
 import io.tidemark.engine.imports.LoggedFiles;
 import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.engine.imports.PathLevels;

@@ -3,7 +3,7 @@ package io.tidemark.node.cache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
-import io.tidemark.engine.cluster.rpc.ServerDirectory;
+import io.tidemark.engine.rpc.ServerDirectory;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Route;

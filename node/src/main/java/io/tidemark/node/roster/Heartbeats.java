@@ -4,7 +4,7 @@ import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
-import io.tidemark.engine.cluster.rpc.ServerDirectory;
+import io.tidemark.engine.rpc.ServerDirectory;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;

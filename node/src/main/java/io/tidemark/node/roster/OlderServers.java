@@ -6,7 +6,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.identity.PeerIntroductions;
 import io.tidemark.engine.cluster.identity.Proofs;
-import io.tidemark.engine.cluster.rpc.ServerDirectory;
+import io.tidemark.engine.rpc.ServerDirectory;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.store.ObjectStore;
 import java.nio.charset.StandardCharsets;

@@ -7,7 +7,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.Heap;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
-import io.tidemark.engine.cluster.rpc.ServerDirectory;
+import io.tidemark.engine.rpc.ServerDirectory;
 import io.tidemark.node.http.ErrorStyle;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.HttpTransport;

@@ -3,7 +3,7 @@ package io.tidemark.engine.cluster.panel;
 import io.tidemark.core.Moment;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
-import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.rpc.Message;
 import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;

@@ -1,7 +1,7 @@
 package io.tidemark.engine.cluster.panel;
 
 import io.tidemark.core.FifoMap;
-import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.rpc.Message;
 import io.tidemark.timeline.log.Head;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.rpc.Message;
 import io.tidemark.timeline.log.Vouch;
 import java.time.Duration;
 import java.util.ArrayList;

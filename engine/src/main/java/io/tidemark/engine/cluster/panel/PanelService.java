@@ -3,8 +3,8 @@ package io.tidemark.engine.cluster.panel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.cluster.rpc.Message;
-import io.tidemark.engine.cluster.rpc.ServerDirectory;
+import io.tidemark.engine.rpc.Message;
+import io.tidemark.engine.rpc.ServerDirectory;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 

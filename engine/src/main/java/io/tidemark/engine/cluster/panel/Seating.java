@@ -1,7 +1,7 @@
 package io.tidemark.engine.cluster.panel;
 
 import io.tidemark.core.Scheduler;
-import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.rpc.Message;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;

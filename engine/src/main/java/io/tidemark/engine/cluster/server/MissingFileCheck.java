@@ -3,9 +3,9 @@ package io.tidemark.engine.cluster.server;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.cluster.rpc.Failure;
-import io.tidemark.engine.cluster.rpc.Message;
-import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.rpc.Failure;
+import io.tidemark.engine.rpc.Message;
+import io.tidemark.engine.rpc.Result;
 import io.tidemark.store.ObjectStore;
 
 /** A worker that lacks a mount finds every file in it missing. The server's own look costs one small request. */

@@ -2,10 +2,10 @@ package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Storage;
-import io.tidemark.engine.cluster.dispatch.TaskBoard;
-import io.tidemark.engine.cluster.rpc.Failure;
-import io.tidemark.engine.cluster.rpc.Message;
-import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.dispatch.TaskBoard;
+import io.tidemark.engine.rpc.Failure;
+import io.tidemark.engine.rpc.Message;
+import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.store.Slice;
 import io.tidemark.store.WholeObjects;

@@ -2,7 +2,7 @@ package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Transport;
-import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.rpc.Message;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.Stamp;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.rpc.Message;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.tail.ComingPart;
 import io.tidemark.format.tail.ComingParts;

@@ -2,8 +2,8 @@ package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.cluster.rpc.Message;
-import io.tidemark.engine.cluster.rpc.ServerDirectory;
+import io.tidemark.engine.rpc.Message;
+import io.tidemark.engine.rpc.ServerDirectory;
 import io.tidemark.store.health.StoreHealth;
 import io.tidemark.store.health.StoreTrouble;
 import io.tidemark.timeline.state.Leader;

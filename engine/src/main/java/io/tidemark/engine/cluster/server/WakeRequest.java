@@ -2,7 +2,7 @@ package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.rpc.Message;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.build.PieceExchange;
-import io.tidemark.engine.cluster.rpc.ServerDirectory;
+import io.tidemark.engine.rpc.ServerDirectory;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.store.ObjectStore;
 import java.time.Duration;

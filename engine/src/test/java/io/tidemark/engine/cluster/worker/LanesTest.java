@@ -7,7 +7,7 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
-import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.store.Capabilities;
 import io.tidemark.store.MemoryStore;

@@ -1,2 +1,2 @@
 /** Messages between nodes, and how nodes find the servers. */
-package io.tidemark.engine.cluster.rpc;
+package io.tidemark.engine.rpc;

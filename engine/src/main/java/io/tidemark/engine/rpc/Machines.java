@@ -1,4 +1,4 @@
-package io.tidemark.engine.cluster.rpc;
+package io.tidemark.engine.rpc;
 
 import io.tidemark.core.Loopback;
 import java.net.URI;

@@ -1,7 +1,7 @@
-package io.tidemark.engine.cluster.dispatch;
+package io.tidemark.engine.dispatch;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.cluster.rpc.Failure;
+import io.tidemark.engine.rpc.Failure;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package io.tidemark.engine.cluster.dispatch;
+package io.tidemark.engine.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package io.tidemark.engine.cluster.dispatch;
+package io.tidemark.engine.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,10 +7,10 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.NoRoomException;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.cluster.rpc.Failure;
-import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.UnreadableFiles;
+import io.tidemark.engine.rpc.Failure;
+import io.tidemark.engine.rpc.Result;
 import io.tidemark.timeline.log.Smile;
 import java.util.List;
 import java.util.Objects;

@@ -1,4 +1,4 @@
-package io.tidemark.engine.cluster.dispatch;
+package io.tidemark.engine.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,10 +6,10 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.StoreFault;
 import io.tidemark.engine.cleanup.ListUnnamed;
-import io.tidemark.engine.cluster.rpc.Failure;
-import io.tidemark.engine.cluster.rpc.Message;
-import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.isolation.WritesInFlight;
+import io.tidemark.engine.rpc.Failure;
+import io.tidemark.engine.rpc.Message;
+import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.task.Lane;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.tidemark.engine.cluster.dispatch;
+package io.tidemark.engine.dispatch;
 
 import io.tidemark.core.Scheduler;
 import java.time.Duration;

@@ -1,6 +1,6 @@
-package io.tidemark.engine.cluster.dispatch;
+package io.tidemark.engine.dispatch;
 
-import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.task.Task;
 import java.util.HashSet;
 import java.util.Set;

@@ -1,11 +1,11 @@
-package io.tidemark.engine.cluster.dispatch;
+package io.tidemark.engine.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.engine.cleanup.ListUnnamed;
-import io.tidemark.engine.cluster.rpc.Message;
-import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.isolation.WritesInFlight;
+import io.tidemark.engine.rpc.Message;
+import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;

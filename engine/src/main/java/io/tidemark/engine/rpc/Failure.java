@@ -1,4 +1,4 @@
-package io.tidemark.engine.cluster.rpc;
+package io.tidemark.engine.rpc;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.tidemark.core.DamagedObjectException;

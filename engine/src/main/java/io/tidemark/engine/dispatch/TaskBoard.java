@@ -1,13 +1,13 @@
-package io.tidemark.engine.cluster.dispatch;
+package io.tidemark.engine.dispatch;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
-import io.tidemark.engine.cluster.dispatch.Shares.Spread;
-import io.tidemark.engine.cluster.rpc.Failure;
-import io.tidemark.engine.cluster.rpc.Message;
-import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.dispatch.Shares.Spread;
 import io.tidemark.engine.isolation.StoreQueues;
 import io.tidemark.engine.isolation.WritesInFlight;
+import io.tidemark.engine.rpc.Failure;
+import io.tidemark.engine.rpc.Message;
+import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.log.Smile;

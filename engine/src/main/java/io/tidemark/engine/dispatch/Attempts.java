@@ -1,9 +1,9 @@
-package io.tidemark.engine.cluster.dispatch;
+package io.tidemark.engine.dispatch;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.StoreFault;
-import io.tidemark.engine.cluster.rpc.Failure;
+import io.tidemark.engine.rpc.Failure;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;

@@ -1,4 +1,4 @@
-package io.tidemark.engine.cluster.dispatch;
+package io.tidemark.engine.dispatch;
 
 /** Each start of a node adds another suffix to its name. */
 public final class WorkerNames {

@@ -1,4 +1,4 @@
-package io.tidemark.engine.cluster.dispatch;
+package io.tidemark.engine.dispatch;
 
 import io.tidemark.engine.task.Lane;
 import java.util.Comparator;

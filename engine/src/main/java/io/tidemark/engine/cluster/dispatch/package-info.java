@@ -1,2 +1,0 @@
-/** Leasing tasks to workers. */
-package io.tidemark.engine.cluster.dispatch;

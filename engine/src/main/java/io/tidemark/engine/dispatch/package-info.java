@@ -1,0 +1,2 @@
+/** Leasing tasks to workers. */
+package io.tidemark.engine.dispatch;
