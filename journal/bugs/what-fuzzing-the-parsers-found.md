@@ -79,3 +79,28 @@ A Snappy file of 200,000 rows with a list, from memory, by turns on two cores of
 - A merge does not check that its input ascends. It names the input only if the disorder makes it fail. Otherwise the merged shard may be the one that is reported.
 - Two damaged shards in 450,000 pass the cap. The first allocates 29 MiB, much of it for a block's fields.
 - Packed files inside a slot, and the engine's small notes in Smile, are not checked beyond their checksum and their decoding. Messages are only decoded, and not handed to a server.
+
+## The formats of 0.6.0
+
+The query's JSON (`QueriesTest`), filters in SQL (`SqlFilterTest`) and variants (`VariantsTest`) came with their own fuzzing. The rest had none.
+
+`StoredClustersFuzzTest` opens each table of the stored formats 11 to 14, and of the backup, from its entry in the catalog. It scans it, reads its sorted indexes and searches its markers, and notes every object that this touches. Each trial damages one of them, in all its copies.
+So it reaches the catalog, fences, checkpoints, key sets, logged deletes, runs and markers, and it changes a term's slots inside their encryption. The catalog has no log, and a backup has no manifest but its checkpoints and its mark.
+
+| Input | Inputs | Failed at first | After the fixes |
+| --- | ---: | ---: | ---: |
+| The objects of ten stored tables | 18,000 | 28 | 1 |
+| The mark of a backup | 30,000 | 1 | 0 |
+| Page tokens of scans and queries | 15,000 | 0 | 0 |
+| Sidecars with ranks | 30,000 | 0 | not run again |
+
+No damage that a checksum can see changed an answer. Every failure needed checksums that matched again, and was an error of the wrong kind. These four are now reported as damage:
+
+- A catalog's entry whose id is no id gave "Invalid key", as if the request were at fault.
+- A followed table's logged delete named a step that the table lacks.
+- A slot gave a file a negative length of its footer.
+- A backup's mark had no owner.
+
+One is left. A checkpoint whose oldest instant lies after its latest makes each read ask for a repeat. Hash indexes are not probed here, since `RunFuzzTest` has their shards.
+
+The long run also showed that `PartFuzzTest` left a scheduler's thread behind in each trial. At 30,000 trials that used up the machine's threads.
