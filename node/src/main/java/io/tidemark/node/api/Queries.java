@@ -139,8 +139,9 @@ final class Queries {
         int place = values.size() - 1;
         if (!index.spec().terms().isTrigrams(place)
                 || (index.spec().layout() == Layout.HASH && place < texts.size() - 1)) {
-            throw ErrorCode.INVALID.error("Cannot look for a part of a text in the index '" + name + "' on " + texts
-                    + ". That needs an index on trigrams(x), and before the text a value for each earlier term.");
+            throw ErrorCode.INVALID.error(
+                    "Cannot look for a part of a text in the index '" + name + "' on " + texts
+                            + ". That needs an index on trigrams(x). If other terms come first, give a value for each before the text.");
         }
         // It refuses a second condition.
         var unused =
