@@ -23,7 +23,7 @@ A read named a snapshot, and the source then expired those before it and kept th
 | Give the compared snapshot its former name | The rows would be right, but its files get other ids. So page tokens, resumed reads and the connectors' plans would each need a guard. |
 | **Take the same steps as the read** | Chosen. When a read asks for a new name, the follower looks at the source and reads the evidence beside it (`ReadsAhead`). If its next head no longer leads through those turns, it follows the kept one first. |
 
-The name still expires if the sequencer ends, or cannot reach the source, until the source has deleted one of those manifests. `UnrecordedReads.isGone` allows for that.
+The name still expired if the sequencer ended, or could not reach the source, until the source had deleted one of those manifests. For that case we later [built the first option too](../decisions/a-name-outlives-the-steps-to-it.md).
 
 ## A name past the log's end
 

@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -136,6 +137,42 @@ final class StoredClusterMaker {
         Site.eventually().until(() -> System.currentTimeMillis() > skippedToMillis + 10_000);
         followWithATail();
         cluster.killNode();
+    }
+
+    /** While no node ran, the source made two commits and expired all before the second. A checkpoint has that one, and the log a third. */
+    void makePassedSteps() throws IOException {
+        try (InMemoryCatalog catalog = sourceCatalog()) {
+            Table source = catalog.createTable(SOURCE, PARCELS);
+            LongConsumer append = id -> source.newAppend()
+                    .appendFile(dataFile("file-" + (9 - id), Stream.<Object[]>of(new Object[] {id, "P" + id})))
+                    .commit();
+            append.accept(1);
+            publish(source, 1);
+            start("--set upkeep_millis=3600000");
+            shell.ok("follow iceberg lake.db.parcels --retain 36500d");
+            cluster.stopNode();
+
+            String expiredList = source.currentSnapshot().manifestListLocation();
+            append.accept(2);
+            append.accept(3);
+            source.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+            publish(source, 2);
+            lake.delete(List.of(expiredList.substring("s3://lake/".length())));
+            start("--set upkeep_millis=3600000");
+            shell.ok("scan iceberg");
+            shell.ok("clean iceberg --purge");
+            append.accept(4);
+            publish(source, 3);
+            long last = source.currentSnapshot().snapshotId();
+            Site.eventually()
+                    .until(() -> cluster.stateOf("iceberg")
+                                    .snapshots()
+                                    .lastEntry()
+                                    .getValue()
+                                    .id()
+                            == last);
+            cluster.killNode();
+        }
     }
 
     /** A checkpoint has stored and held markers. The last commit has an ignored row, and waits in the tail. */

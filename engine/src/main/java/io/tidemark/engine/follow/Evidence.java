@@ -50,6 +50,10 @@ record Evidence(
         }
     }
 
+    Evidence adding(List<SourceFile> files) {
+        return new Evidence(difference.adding(files), footers, keySets, positions);
+    }
+
     /** Without those that only get another deletion vector. */
     Stream<ParquetSource> newFiles() {
         return Difference.minus(difference.added(), difference.removed(), SourceFile::location).stream()

@@ -1,9 +1,8 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.engine.source.SourceHead;
 import io.tidemark.timeline.change.SnapshotsFollowed;
+import io.tidemark.timeline.state.Naming;
 import io.tidemark.timeline.state.SnapshotInstants;
-import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,9 +21,9 @@ final class GivenNames {
 
     private final NavigableMap<Long, String> owners = new TreeMap<>();
 
-    /** @param after the name of the snapshot before */
-    static String identityOf(long after, SourceSnapshot snapshot) {
-        return SourceHead.digest(List.of(after, snapshot.id(), snapshot.listing()));
+    /** A name has only ten bits of this checksum. */
+    static String identityOf(SnapshotInstants.Next next) {
+        return next.snapshot().id() + " " + (next.naming() instanceof Naming naming ? naming.checksum() : 0);
     }
 
     /**
@@ -51,10 +50,10 @@ final class GivenNames {
         List<SnapshotsFollowed.Step> steps = new ArrayList<>();
         for (SnapshotsFollowed.Step step : change.steps()) {
             Map<Long, String> wanted = new TreeMap<>();
-            before.forEach(after -> SnapshotInstants.nameAfter(after, step.snapshot(), step.distance(), Long.MAX_VALUE)
-                    .ifPresent(name -> wanted.put(name, identityOf(after, step.snapshot()))));
+            before.forEach(after -> SnapshotInstants.nameAfter(after, step.next(), Long.MAX_VALUE)
+                    .ifPresent(name -> wanted.put(name, identityOf(step.next()))));
             boolean given = give(wanted);
-            steps.add(given ? step : step.after(SnapshotInstants.ANEW));
+            steps.add(given ? step : step.unnamed());
             before = given ? List.copyOf(wanted.keySet()) : List.of();
         }
         return new SnapshotsFollowed(steps, change.vectors(), change.unappliedKey(), change.deletes());

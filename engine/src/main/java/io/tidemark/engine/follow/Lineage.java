@@ -34,8 +34,7 @@ record Lineage(SourceHead head, SourceSnapshot position, long positionSinceMilli
     }
 
     static Turn current(SourceHead head) {
-        return new Turn(head.current(), head.log().getLast().sinceMillis(), true)
-                .counted(0, head.sequenceOf(head.current()));
+        return new Turn(head.current(), head.log().getLast().sinceMillis(), true).counted(head, null);
     }
 
     /** For a table that begins at an earlier snapshot. One that was staged or made on a branch had its turn long after its stamp. */
@@ -46,17 +45,16 @@ record Lineage(SourceHead head, SourceSnapshot position, long positionSinceMilli
                 ? log.get(logged).sinceMillis()
                 : Math.max(begun.timeMillis(), log.getFirst().sinceMillis());
         return new Turn(begun, head.after(begun).isPresent() ? begun.timeMillis() : sinceMillis, true)
-                .counted(0, head.sequenceOf(begun));
+                .counted(head, null);
     }
 
     /** Oldest first, and ending with the current snapshot. Empty if the table is up to date. */
     List<Turn> pending() {
         List<Turn> turns = new ArrayList<>();
-        long before = head.sequenceOf(position);
+        SourceSnapshot before = position;
         for (Turn turn : head.after(position).map(this::inLine).orElseGet(this::byLog)) {
-            long number = head.sequenceOf(turn.snapshot());
-            turns.add(turn.counted(before, number));
-            before = number;
+            turns.add(turn.counted(head, before));
+            before = turn.snapshot();
         }
         return turns;
     }

@@ -20,11 +20,13 @@ import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -53,7 +55,7 @@ public final class Overlay {
     private static final Duration WAIT_FOR_NAMES = Duration.ofMillis(500);
 
     /** @param after the instant of the snapshot before, which stands for all the files that the step finds */
-    private record Key(long after, long name, SourceSnapshot to, String layout, Schema schema) {}
+    private record Key(long after, long name, SnapshotInstants.Next to, String layout, Schema schema) {}
 
     private record Applied(TableState recorded, List<Step> steps, TableState state) {}
 
@@ -113,12 +115,11 @@ public final class Overlay {
         long instant = recorded.snapshots().lastKey();
         for (Turn turn : turns) {
             long after = instant;
-            instant = SnapshotInstants.nameAfter(after, turn.snapshot(), turn.distance(), timeMillis)
-                    .orElse(Long.MAX_VALUE);
+            instant = SnapshotInstants.nameAfter(after, turn.next(), timeMillis).orElse(Long.MAX_VALUE);
             if (!SnapshotInstants.isKeptAfter(recorded, instant)) {
                 return Optional.empty();
             }
-            keys.add(new Key(after, instant, turn.snapshot(), layout, head.schema()));
+            keys.add(new Key(after, instant, turn.next(), layout, head.schema()));
         }
         List<Step> known = heldOf(keys);
         if (last instanceof Applied same
@@ -137,7 +138,7 @@ public final class Overlay {
             return () -> true;
         }
         Map<Long, String> wanted = new TreeMap<>();
-        keys.forEach(key -> wanted.put(key.name, GivenNames.identityOf(key.after, key.to)));
+        keys.forEach(key -> wanted.put(key.name, GivenNames.identityOf(key.to)));
         long startNanos = scheduler.nanoTime();
         CompletableFuture<Boolean> given = scheduler.forAll(() -> scheduler.fork(() -> askForNames.test(wanted)));
         return () -> {
@@ -234,6 +235,7 @@ public final class Overlay {
         private final DeleteRule rule;
         private final long timeMillis;
         private final List<Step> taken = new ArrayList<>();
+        private final Set<String> removed = new HashSet<>();
         private TableState state;
 
         Extension(TableState recorded, EvidenceReader reader, String layout, long timeMillis) {
@@ -283,10 +285,20 @@ public final class Overlay {
 
         private Optional<Step> stepOf(Turn turn, Key key, Evidence evidence) {
             return PlainSteps.next(state, List.of(turn), List.of(evidence), rule, this)
+                    .filter(recording -> !bringsAFileBack(recording.change()))
                     .flatMap(recording -> hold(key, recording));
         }
 
+        /** A follower that {@linkplain PassedSteps passed} both steps would leave it in its old place. */
+        private boolean bringsAFileBack(SnapshotsFollowed change) {
+            return change.steps().getFirst().added().stream()
+                    .anyMatch(file -> removed.contains(file.source().location()));
+        }
+
         private void take(Step step) {
+            for (long id : step.change.steps().getFirst().removed()) {
+                removed.add(Objects.requireNonNull(state.file(id)).source().location());
+            }
             state = StateMachine.apply(state, step.change, timeMillis).withLastSnapshotUnrecorded();
             step.instant = state.instant();
             taken.add(step);

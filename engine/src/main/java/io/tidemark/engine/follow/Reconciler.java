@@ -93,13 +93,15 @@ final class Reconciler {
     }
 
     private void reconcile(
-            SourceHead head, Turn turn, Listing entries, Doubts doubts, TailKeys keys, Runnable lastCheck) {
+            SourceHead head, Turn next, Listing entries, Doubts doubts, TailKeys keys, Runnable lastCheck) {
         TableState state = term.state();
         long most = mostFiles();
+        PassedSteps passed = recorder.passed(head, List.of(next.anew()), 0);
         StaleFiles stale = new StaleFiles(term.node(), state);
         boolean otherRules = position() instanceof SourceSnapshot position && !head.bindsAsAt(position);
         try (StagedFiles staged = staging(
-                head, turn.snapshot(), entries.files() - state.files().live().files())) {
+                head, next.snapshot(), entries.files() - state.files().live().files())) {
+            PassedSteps.NewFiles newFiles = passed.newFiles(most, staged::add);
             EntrySieve sieve = new EntrySieve(
                     state,
                     same -> {
@@ -110,7 +112,7 @@ final class Reconciler {
                                 .toList();
                         return Difference.minus(plain, stale.overwritten(plain), LiveFiles.Entry::id);
                     },
-                    staged::add);
+                    newFiles::add);
             entries.reader().accept(some -> {
                 sieve.add(some);
                 requireRoom(most, sieve.restOfSnapshot(), 0);
@@ -122,6 +124,7 @@ final class Reconciler {
                                 .filter(SourceFile::deletesByEquality)
                                 .toList());
             }
+            Turn turn = newFiles.finish();
             List<SourceFile> rest = Stream.concat(sieve.restOfSnapshot().stream(), staged.finish().stream())
                     .toList();
             requireRoom(most, rest, sieve.filesInRestOfTable());
@@ -144,8 +147,10 @@ final class Reconciler {
             Runnable lastCheck) {
         SourceSnapshot snapshot = turn.snapshot();
         term.node().metrics().counter(Follower.FULL_COMPARISONS).increment();
+        boolean ordered = turn.next().isRenumbered();
         List<SourceFile> all = entries.stream()
-                .sorted(Comparator.comparingLong(file -> file.provenance().sequence()))
+                .sorted(Comparator.comparingLong(file ->
+                        ordered && file.holdsRows() ? 0 : file.provenance().sequence()))
                 .toList();
 
         List<LiveFiles.Entry> kept = Difference.minus(

@@ -4,10 +4,10 @@ import io.tidemark.core.HeapAccount;
 import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.Term;
-import io.tidemark.engine.source.DeleteRule;
 import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
+import io.tidemark.engine.source.SourceReader;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.SourceSnapshot;
@@ -98,8 +98,15 @@ final class Recorder {
     int advancePlainly(SourceHead head, List<Turn> turns) {
         try (RoundPin pin = new RoundPin(term, expectsObjects)) {
             List<Evidence> evidence = evidenceOf(head, position(), turns);
+            List<Turn> ordered = new ArrayList<>(turns);
+            for (int i = 0; i < evidence.size(); i++) {
+                PassedSteps.Ordered step = passed(head, turns, i)
+                        .order(evidence.get(i).difference().added());
+                ordered.set(i, step.turn());
+                evidence.set(i, evidence.get(i).adding(step.files()));
+            }
             if (outgrowsHeap(evidence.stream().map(Evidence::difference).toList())
-                    || !(PlainSteps.next(term.state(), turns, evidence, ruleOf(head), pin)
+                    || !(PlainSteps.next(term.state(), ordered, evidence, readerOf(head), pin)
                                     .orElse(null)
                             instanceof PlainSteps.Recording recording)) {
                 return 0;
@@ -109,6 +116,14 @@ final class Recorder {
             record(recording.change());
             return recording.change().steps().size();
         }
+    }
+
+    /** For one of the table's next turns. */
+    PassedSteps passed(SourceHead head, List<Turn> turns, int step) {
+        SourceSnapshot before = step == 0
+                ? Objects.requireNonNull(term.state().following()).position()
+                : turns.get(step - 1).snapshot();
+        return new PassedSteps(head, readerOf(head), hasTail() ? before : null, turns.get(step));
     }
 
     /** Of the first steps, as far as they fit the heap together. */
@@ -198,7 +213,9 @@ final class Recorder {
             footers.read(head, added.stream());
             Round round = new Round(term.state(), 0);
             for (int i = 0; i < differences.size(); i++) {
-                round.addStep(turns.get(i), differences.get(i), file -> footers.of(file.key()));
+                PassedSteps.Ordered step =
+                        passed(head, turns, i).order(differences.get(i).added());
+                round.addStep(step.turn(), differences.get(i).adding(step.files()), file -> footers.of(file.key()));
             }
             Optional<SnapshotsFollowed> change = withDeletes(head, round, false, keys);
             change.ifPresent(this::record);
@@ -209,7 +226,7 @@ final class Recorder {
     /** Empty if the round has only what changed, and a row may live again. */
     private Optional<SnapshotsFollowed> withDeletes(SourceHead head, Round round, boolean complete, TailKeys keys) {
         String layout = head.layoutFor(term.state());
-        DeleteSearch search = new DeleteSearch(term, workers, layout, ruleOf(head), round, complete);
+        DeleteSearch search = new DeleteSearch(term, workers, layout, readerOf(head), round, complete);
         // The level may have risen since a round of several steps began, and that one is finished as it began.
         return hasTail(round.before()) && round.steps().size() == 1
                 ? new WorkerDeletes(workers, search).change(keys)
@@ -235,7 +252,7 @@ final class Recorder {
         return state.header().level() >= SnapshotsFollowed.LEVEL_OF_TAILS;
     }
 
-    private DeleteRule ruleOf(SourceHead head) {
+    private SourceReader readerOf(SourceHead head) {
         NodeContext node = term.node();
         return node.sources().reader(head.layoutFor(term.state()), node.store(), node.scheduler(), node.cache());
     }

@@ -9,7 +9,9 @@ import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.IdSet;
 import io.tidemark.timeline.state.Intake;
+import io.tidemark.timeline.state.Naming;
 import io.tidemark.timeline.state.Provenance;
+import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
@@ -59,11 +61,12 @@ final class Round {
     }
 
     /**
-     * Files get their ids in the order of the difference, so a step is the same whoever has read it.
+     * Files get their ids in the order of the difference, or in a step that reads can name by their locations.
      *
      * @param footers of the added data files
      */
-    void addStep(Turn turn, Difference stated, Function<SourceFile, ParquetSource> footers) {
+    void addStep(Turn turn, Difference found, Function<SourceFile, ParquetSource> footers) {
+        Difference stated = turn.distance() > 0 ? PassedSteps.inOrder(found) : found;
         live.expect(Stream.of(stated.removed(), stated.added(), stated.standing())
                 .flatMap(List::stream)
                 .map(file -> file.referenced() instanceof String name ? Provenance.locationIn(name) : file.location()));
@@ -77,7 +80,10 @@ final class Round {
                 new ArrayList<>(),
                 new ArrayList<>(),
                 steps.isEmpty() ? stagedPages : 0);
-        steps.add(before.header().level() >= SnapshotsFollowed.LEVEL_OF_TAILS ? step.after(turn.distance()) : step);
+        steps.add(
+                before.header().level() >= SnapshotsFollowed.LEVEL_OF_TAILS
+                        ? step.after(turn.distance(), turn.naming())
+                        : step);
 
         for (SourceFile file : difference.removed()) {
             if (file.holdsRows()) {
@@ -173,10 +179,23 @@ final class Round {
         return new SnapshotsFollowed(
                 IntStream.range(0, steps.size())
                         .mapToObj(i -> steps.get(i).with(byStep.get(i)))
+                        .map(step ->
+                                step.distance() == SnapshotInstants.ANEW && renewsAFile(step) ? step.unnamed() : step)
                         .toList(),
                 null,
                 null,
                 deletes);
+    }
+
+    /** Reads have had such a file in its old place, and perhaps with other rows. */
+    private boolean renewsAFile(SnapshotsFollowed.Step step) {
+        return step.naming() instanceof Naming naming
+                && naming.passed() > 0
+                && step.removed().stream()
+                        .map(this::target)
+                        .anyMatch(old -> live.at(old.file().source().location())
+                                .anyMatch(now -> now.id() > old.file().id()
+                                        && now.provenance().equals(old.provenance())));
     }
 
     /** Deletes find their file by its name, so two entries of one name would each get the other's too. */

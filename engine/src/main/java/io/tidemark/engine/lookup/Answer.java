@@ -11,6 +11,7 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +22,14 @@ public final class Answer implements Iterator<Object[]>, AutoCloseable {
     static final List<Column> ADDRESS_COLUMNS = List.of(
             new Column(1, "file", Type.Primitive.LONG, true), new Column(2, "position", Type.Primitive.LONG, true));
 
-    private final PageToken start;
+    private PageToken start;
     private final List<Column> columns;
     private final ReadOptions options;
     private final ReadTrace trace;
     private final RowStream source;
     private final Consumer<Runnable> whenStuck;
     private Iterator<Row> rows;
+    private UnaryOperator<TidemarkException> explanation;
     private long returned;
     private @Nullable Row last;
     private boolean morePages;
@@ -50,6 +52,19 @@ public final class Answer implements Iterator<Object[]>, AutoCloseable {
         this.trace = trace;
         this.source = rows;
         this.rows = rows;
+        this.explanation = LatestRead.isOne(options) ? LatestRead::failure : UnaryOperator.identity();
+    }
+
+    /** Before the first row, for another name of the same snapshot. */
+    Answer withInstant(long name) {
+        start = start.withInstant(name);
+        return this;
+    }
+
+    /** Before the first row. */
+    Answer explaining(UnaryOperator<TidemarkException> failures) {
+        explanation = failures;
+        return this;
     }
 
     public long instant() {
@@ -66,7 +81,7 @@ public final class Answer implements Iterator<Object[]>, AutoCloseable {
         try {
             more = rows.hasNext();
         } catch (TidemarkException e) {
-            throw LatestRead.isOne(options) ? LatestRead.failure(e) : e;
+            throw explanation.apply(e);
         }
         morePages |= more && returned == options.limit();
         return more && !morePages;

@@ -4,29 +4,35 @@ import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.TableView;
+import io.tidemark.format.key.KeyHash;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.TableState;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where the next page starts.
  *
  * @param query notices a token that is brought to another table, index or condition
- * @param history gives the instant's {@link SnapshotIds#fingerprintAt fingerprint}, or {@link #ANY_HISTORY}
+ * @param history gives the instant's {@link SnapshotIds#fingerprintAt fingerprint} for a last address, or {@link #ANY_HISTORY}. Most answers
+ *     have one page, and never need it.
  * @param lastKey of the last row's entry, or null if the rows come in address order
  * @param keyLeftOut it was too long for a token, so it must be read from the row
  */
 @SuppressWarnings("ArrayRecordComponent")
 record PageToken(
         long instant,
-        LongSupplier history,
+        LongUnaryOperator history,
         long lastAddress,
         int query,
         byte @Nullable [] lastKey,
@@ -43,9 +49,13 @@ record PageToken(
     private static final int BYTES = 2 * Long.BYTES + Integer.BYTES;
 
     static PageToken first(TableState state, long instant, int query, boolean inIndexOrder) {
-        // Most answers have one page, and never need it.
-        LongSupplier history = () -> SnapshotIds.fingerprintAt(state, SnapshotInstants.resolve(state, instant));
-        return new PageToken(instant, history, Address.BEFORE_ALL, query, inIndexOrder ? new byte[0] : null, false);
+        return new PageToken(
+                instant,
+                historyAt(state, instant),
+                Address.BEFORE_ALL,
+                query,
+                inIndexOrder ? new byte[0] : null,
+                false);
     }
 
     static PageToken parse(String text) {
@@ -61,7 +71,7 @@ record PageToken(
             body.get(key);
             return new PageToken(
                     instant,
-                    () -> history,
+                    _ -> history,
                     lastAddress,
                     query,
                     version.equals(BY_ADDRESS) ? null : key,
@@ -71,13 +81,59 @@ record PageToken(
         }
     }
 
-    void checkHistory(TableState state) {
-        long history = this.history.getAsLong();
-        if (history != ANY_HISTORY
-                && history != SnapshotIds.fingerprintAt(state, SnapshotInstants.resolve(state, instant))) {
+    /** The same token, for going on in this state. Throws {@code expired} if its instant had other rows when it was made. */
+    PageToken checkedIn(TableState state) {
+        long had = history.applyAsLong(lastAddress);
+        if (had == ANY_HISTORY) {
+            return this;
+        }
+        LongUnaryOperator now = historyAt(state, instant);
+        if (had != now.applyAsLong(lastAddress)) {
             throw ErrorCode.EXPIRED.error("Cannot go on at instant " + instant + ": table '" + state.name()
                     + "' was restored from a backup since the first page. Read it from the start.");
         }
+        return new PageToken(instant, now, lastAddress, query, lastKey, keyLeftOut);
+    }
+
+    PageToken withInstant(long other) {
+        return new PageToken(other, history, lastAddress, query, lastKey, keyLeftOut);
+    }
+
+    /** For the instant at which a {@linkplain RenumberedReads renumbered} snapshot was recorded. Files from before its name keep their ids. */
+    PageToken movedTo(TableState state, long recorded) {
+        if (lastAddress == Address.BEFORE_ALL) {
+            return withInstant(recorded);
+        }
+        long had = history.applyAsLong(lastAddress);
+        LongUnaryOperator now = historyAt(state, recorded);
+        LongStream newer = LongStream.iterate(state.files().nextId() - 1, id -> id >= 0, id -> id - 1)
+                .takeWhile(id -> !(state.file(id) instanceof DataFile file) || file.addedAt() > instant)
+                .map(id -> Address.of(id, Address.position(lastAddress)));
+        long[] same = LongStream.concat(LongStream.of(lastAddress), newer)
+                .filter(address -> now.applyAsLong(address) == had)
+                .distinct()
+                .toArray();
+        if (same.length > 1) {
+            throw ErrorCode.EXPIRED.error("Cannot go on at instant " + instant + ": the source of table '"
+                    + state.name() + "' lists the last row's file twice. Read it from the start.");
+        }
+        return new PageToken(recorded, _ -> had, same.length == 0 ? lastAddress : same[0], query, lastKey, keyLeftOut);
+    }
+
+    /** A snapshot that reads can name may be recorded with other file ids, so its tokens tell their file. */
+    private static LongUnaryOperator historyAt(TableState state, long instant) {
+        return address -> {
+            long at = SnapshotInstants.resolve(state, instant);
+            long fingerprint = SnapshotIds.fingerprintAt(state, at);
+            Map.Entry<Long, Snapshot> snapshot = state.snapshots().floorEntry(at);
+            return address != Address.BEFORE_ALL
+                            && snapshot != null
+                            && snapshot.getValue().mayHaveBeenNamed()
+                            && state.file(Address.fileId(address)) instanceof DataFile file
+                            && file.visibleAt(at)
+                    ? 1 | KeyHash.of((fingerprint + file.source().location()).getBytes(StandardCharsets.UTF_8))
+                    : fingerprint;
+        };
     }
 
     /** Where the same answer goes on after that row, or here if there is none. */
@@ -101,7 +157,7 @@ record PageToken(
     }
 
     String text() {
-        long history = this.history.getAsLong();
+        long history = this.history.applyAsLong(lastAddress);
         boolean tooLong = keyLeftOut || (lastKey != null && lastKey.length > MOST_KEY_BYTES);
         Envelope withKey = history == ANY_HISTORY ? BY_ENTRY : BY_ENTRY_IN_HISTORY;
         Envelope version = lastKey == null ? BY_ADDRESS : tooLong ? BY_ENTRY_OF_ROW : withKey;

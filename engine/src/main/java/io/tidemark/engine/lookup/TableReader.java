@@ -242,7 +242,15 @@ public final class TableReader {
     }
 
     public Answer scan(ReadOptions options) {
-        return LatestRead.begin(options, asked -> LaggingRead.begin(source, asked, state -> beginScan(state, asked)));
+        return begin(options, asked -> LaggingRead.begin(source, asked, state -> beginScan(state, asked)));
+    }
+
+    private Answer begin(ReadOptions options, Function<ReadOptions, Answer> read) {
+        return new RenumberedReads(source).answer(options, asked -> LatestRead.begin(asked, read));
+    }
+
+    private Count counted(ReadOptions options, Function<ReadOptions, Count> read) {
+        return new RenumberedReads(source).count(options, asked -> LatestRead.repeated(asked, read));
     }
 
     private Answer beginScan(TableState state, ReadOptions options) {
@@ -290,7 +298,7 @@ public final class TableReader {
             @Nullable LongPredicate files,
             ReadOptions options) {
         warmth.noteLookup();
-        return LatestRead.begin(
+        return begin(
                 options,
                 asked -> begin(indexName, condition, files, asked, (state, question) -> {
                     checkUnits(state, question);
@@ -414,14 +422,14 @@ public final class TableReader {
     /** Begins an answer that its caller makes of several reads, all of one state and instant. */
     public Answer read(ReadOptions options, Function<PinnedRead, Answer> answer) {
         warmth.noteLookup();
-        return LatestRead.begin(
+        return begin(
                 options,
                 asked -> LaggingRead.begin(source, asked, state -> answer.apply(new PinnedRead(this, state, asked))));
     }
 
     /** Counts the rows of such an answer. */
     public Count count(ReadOptions options, Function<PinnedRead, Answer> answer) {
-        return LatestRead.repeated(options, asked -> Count.of(read(asked.withAddresses(), answer)));
+        return counted(options, asked -> Count.of(read(asked.withAddresses(), answer)));
     }
 
     ResumingRows rowsOf(TableState state, Question question, long limit, ReadTrace trace) {
@@ -454,7 +462,7 @@ public final class TableReader {
 
     /** Counts the rows that {@link #lookup} would return. */
     public Count count(String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
-        return LatestRead.repeated(options, asked -> countOnce(indexName, condition, asked));
+        return counted(options, asked -> countOnce(indexName, condition, asked));
     }
 
     private Count countOnce(String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
@@ -495,7 +503,7 @@ public final class TableReader {
     private Verification verifyOnce(String indexName, @Nullable Long at) {
         return source.whilePinned((state, goesNoFurther) -> {
             long indexId = ready(state.index(indexName)).id();
-            long instant = at == null ? state.instant() : SnapshotInstants.resolve(state, at);
+            long instant = at == null ? state.instant() : SnapshotInstants.resolveRows(state, at);
             state.checkReadable(instant);
             TableState settled = source.surveyors(state) == null ? state : views.settled(state, instant, true);
             // The first round after a build can outlast the retention. The next has less to do.
@@ -742,9 +750,6 @@ public final class TableReader {
                     "Invalid \"after\": it continues another table, index, condition, order or instant. Repeat the first request with it.");
         }
         state.checkReadable(start.instant());
-        if (options.after() != null) {
-            start.checkHistory(state);
-        }
-        return start;
+        return options.after() == null ? start : start.checkedIn(state);
     }
 }

@@ -18,6 +18,10 @@ public record Difference(List<SourceFile> added, List<SourceFile> removed, List<
         this(added, removed, standing, false);
     }
 
+    public Difference adding(List<SourceFile> files) {
+        return new Difference(files, removed, standing, byName);
+    }
+
     public int size() {
         return added.size() + removed.size() + standing.size();
     }

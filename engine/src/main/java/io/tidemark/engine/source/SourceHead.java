@@ -217,6 +217,11 @@ public interface SourceHead {
         return Set.of();
     }
 
+    /** Tells a snapshot from one of a restored source, and from itself under other rules. No expiry of earlier ones changes it. */
+    default String identityOf(SourceSnapshot snapshot) {
+        return snapshot.id() + " " + snapshot.listing();
+    }
+
     /** Counts the commits to all branches. It is 0 where the source does not. */
     default long sequenceOf(SourceSnapshot snapshot) {
         return 0;

@@ -21,6 +21,11 @@ public interface SourceReader extends DeleteRule {
     /** Together they hold every data file and delete file of the snapshot. */
     List<SourcePart> parts(String listing);
 
+    /** By location, the number of the commit that added each of a snapshot's data files after this one, as far as the source tells. */
+    default Map<String, Long> addedAfter(long sequence, String listing) {
+        return Map.of();
+    }
+
     /** It stops after the first file that fails the test. */
     List<SourceFile> files(SourcePart part, Predicate<SourceFile> goesOn);
 

@@ -44,6 +44,7 @@ class LineageTest {
                     case "find" ->
                         Optional.of((Long) arguments[0]).filter(id -> id > 0).map(snapshot::apply);
                     case "sequenceOf" -> hasSequences ? ((SourceSnapshot) arguments[0]).id() : 0L;
+                    case "identityOf" -> arguments[0].toString();
                     default -> Optional.empty();
                 });
         assertThat(new Lineage(head, snapshot.apply(4), 400_000, List.of()).pending())

@@ -214,6 +214,16 @@ record IcebergHead(
         return metadata.formatVersion() >= 3 && from == Primitive.DATE && to == Primitive.TIMESTAMP;
     }
 
+    /** Some libraries take an expired parent out of its child. */
+    @Override
+    public String identityOf(SourceSnapshot snapshot) {
+        JsonNode listing = listingOf(snapshot);
+        return snapshot.id() + " "
+                + Stream.of("manifest-list", "timestamp-ms", PLACE, RULES)
+                        .map(listing::path)
+                        .toList();
+    }
+
     @Override
     public long sequenceOf(SourceSnapshot snapshot) {
         return listingOf(snapshot).path("sequence-number").asLong();

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.DeleteFile;
@@ -50,6 +51,8 @@ record IcebergReader(Manifests manifests, ObjectStore store, Scheduler scheduler
     /** A length and a magic number. */
     private static final int VECTOR_HEADER_BYTES = 8;
 
+    private static final long LISTED_TWICE = -1;
+
     @Override
     public Optional<Difference> changes(SourceSnapshot from, SourceSnapshot to, int most) {
         return new ManifestChanges(manifests, scheduler, cache).between(from, to, most);
@@ -67,6 +70,28 @@ record IcebergReader(Manifests manifests, ObjectStore store, Scheduler scheduler
         List<SourceFile> files = new ArrayList<>();
         manifests.read(part, entry -> files.add(manifests.describe(entry)) && goesOn.test(files.getLast()));
         return files;
+    }
+
+    /** An entry keeps the number of its commit through merges of manifests, though its rows may have an earlier one. */
+    @Override
+    public Map<String, Long> addedAfter(long sequence, String listing) {
+        List<SourcePart> later = manifests.cached(listing, cache).stream()
+                .filter(manifest -> !manifest.deletes() && manifest.sequence() > sequence)
+                .toList();
+        Map<String, Long> commits = new ConcurrentHashMap<>();
+        if (later.stream().mapToLong(SourcePart::files).sum() <= ManifestChanges.MOST_ENTRIES_TO_READ) {
+            scheduler.map(later, ManifestChanges.PARALLEL_READS, manifest -> {
+                manifests.read(manifest, entry -> {
+                    if (entry.fileSequenceNumber() instanceof Long commit && commit > sequence) {
+                        commits.merge(manifests.io().locate(entry.location()), commit, (_, _) -> LISTED_TWICE);
+                    }
+                    return true;
+                });
+                return manifest;
+            });
+        }
+        commits.values().removeIf(commit -> commit == LISTED_TWICE);
+        return commits;
     }
 
     @Override

@@ -43,11 +43,11 @@ import org.apache.iceberg.types.Types.NestedField;
  * two, whatever a writer has counted or marked. A merge carries many entries over, so they are compared by their hashes.
  */
 record ManifestChanges(Manifests manifests, Scheduler scheduler, ReadCache cache) {
-    private static final int PARALLEL_READS = 8;
+    static final int PARALLEL_READS = 8;
     private static final int PARALLEL_SMALL_READS = 64;
     private static final int SMALL_BYTES = 64 << 10;
     /** Beyond this, several workers do better. */
-    private static final int MOST_ENTRIES_TO_READ = 2_000_000;
+    static final int MOST_ENTRIES_TO_READ = 2_000_000;
     /** Writers list new files first. */
     private static final int ENTRIES_KEPT = 256;
 

@@ -10,7 +10,33 @@ final class UnrecordedMutations {
     private static final String RESTORED = "UnrecordedSnapshotsTest#aCommitAfterTheSourceWasRestored*";
     private static final String STALLED = "UnrecordedSnapshotsTest#oneWhoseReadStalls*";
 
+    private static final String LOST_PAST = "UnrecordedSnapshotsTest#oneWhosePastExpires*";
+
     static final List<Mutation> ALL = List.of(
+            new Mutation(
+                            "name-without-past",
+                            "A name stands for its snapshot though the source has expired the steps to it",
+                            "Let it expire",
+                            new Edit("PassedSteps", "turn.passing(Math.toIntExact(commits()))", "turn"))
+                    .shownBy(LOST_PAST),
+            new Mutation(
+                            "name-order",
+                            "A snapshot that keeps its name without its steps gets its files in the order of their commits",
+                            "Go by their locations alone",
+                            new Edit("PassedSteps", "commitOf.getOrDefault(file.location(), 0L)", "0L"))
+                    .shownBy(LOST_PAST),
+            new Mutation(
+                            "name-other-ids",
+                            "No read goes on under such a name with the file ids that it had before the record",
+                            "Take it for any other former name",
+                            new Edit("SnapshotInstants", "|| instant < bearer.renumberedAt()", ""))
+                    .shownBy(LOST_PAST),
+            new Mutation(
+                            "name-file-back",
+                            "No read names a snapshot that brings back a file which an unrecorded one has removed",
+                            "Name it",
+                            new Edit("Overlay", "!bringsAFileBack(recording.change())", "true"))
+                    .shownBy("UnrecordedSnapshotsTest#oneThatBringsAFileBack*"),
             new Mutation(
                             "name-kept-free",
                             "No other record takes an instant that a read may have given to a snapshot",
@@ -22,7 +48,7 @@ final class UnrecordedMutations {
                             "A snapshot that cannot have its instant passes all that reads may have given out",
                             "Record it at the next free one",
                             new Edit("SnapshotInstants", "free = Math.max(free, endOfReach(last.getKey()));", ""))
-                    .after(new Edit("SnapshotInstants", "sum.getValue() % (HALF / 2) * 2", "0"))
+                    .after(new Edit("SnapshotInstants", "Math.floorMod(checksum, HALF / 2) * 2", "0"))
                     .shownBy(PASSED),
             new Mutation(
                             "name-former",
@@ -40,7 +66,7 @@ final class UnrecordedMutations {
                             "name-recorded-once",
                             "The follower records no snapshot under a name that a read has given to another",
                             "Record it there",
-                            new Edit("GivenNames", "given ? step : step.after(SnapshotInstants.ANEW)", "step"))
+                            new Edit("GivenNames", "given ? step : step.unnamed()", "step"))
                     .shownBy(RESTORED),
             new Mutation(
                             "name-past-expiry",
@@ -52,7 +78,7 @@ final class UnrecordedMutations {
                             "name-by-worker",
                             "A step that a worker takes keeps its name",
                             "Record it beyond all names",
-                            new Edit("Recorder", "round.addStep(turns.get(i),", "round.addStep(turns.get(i).anew(),"))
+                            new Edit("Recorder", "round.addStep(step.turn(),", "round.addStep(step.turn().anew(),"))
                     .shownBy(STALLED),
             new Mutation(
                             "follow-second-read",
@@ -72,8 +98,8 @@ final class UnrecordedMutations {
                             "Let that depend on the records before it",
                             new Edit(
                                     "SnapshotInstants",
-                                    "nameAfter(last.getKey(), next, distance, timeMillis)",
-                                    "nameAfter(used, next, distance, timeMillis)"))
+                                    "nameAfter(last.getKey(), next, timeMillis)",
+                                    "nameAfter(used, next, timeMillis)"))
                     .shownBy("UnrecordedSnapshotsTest#theirInstantsAndPages*"),
             new Mutation(
                             "unrecorded-removal",

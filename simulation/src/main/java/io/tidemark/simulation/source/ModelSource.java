@@ -3,6 +3,7 @@ package io.tidemark.simulation.source;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourcePart;
@@ -64,6 +65,7 @@ public final class ModelSource {
     private final List<Version> everCurrent = new ArrayList<>();
     private final NavigableMap<Long, Integer> placeByNanos = new TreeMap<>(Map.of(Long.MIN_VALUE, 0));
     private final LongSupplier nanos;
+    private final Map<String, Long> commitByLocation = new HashMap<>();
     private final Set<String> deleted = new HashSet<>();
     private final Map<Scheduler, Long> blindUntilNanos = new HashMap<>();
     private final Map<Scheduler, Duration> lateAnswers = new HashMap<>();
@@ -102,6 +104,25 @@ public final class ModelSource {
     /** Whether a reader of the source itself could read this snapshot now. */
     public boolean serves(long snapshotId) {
         return retained.get(snapshotId) instanceof Version version && hasFilesOf(version);
+    }
+
+    /**
+     * Whether it no longer tells in which order some files came between two snapshots. Iceberg's entries have the numbers of their commits. In
+     * Delta only the versions themselves tell, and several files may have come between two whose way it has deleted.
+     */
+    public boolean hasLostOrderOfFiles(long fromId, long toId) {
+        List<Long> line = history().subList(history().indexOf(fromId), history().lastIndexOf(toId) + 1);
+        for (int from = 0; delta && from < line.size(); from++) {
+            for (int to = from + 2; to < line.size() && !serves(line.get(to - 1)); to++) {
+                if (Difference.minus(filesOf(line.get(to)), filesOf(line.get(from)), SourceFile::key).stream()
+                                .filter(SourceFile::holdsRows)
+                                .count()
+                        > 1) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     public boolean hasRolledBack(long snapshotId) {
@@ -206,6 +227,7 @@ public final class ModelSource {
     void makeCurrent(Version version) {
         everCommitted.put(version.snapshot.id(), version);
         retained.put(version.snapshot.id(), version);
+        version.files().forEach(file -> commitByLocation.putIfAbsent(file.location(), version.sequence));
         placeByNanos.put(nanos.getAsLong(), everCurrent.size());
         everCurrent.add(version);
     }
@@ -257,6 +279,11 @@ public final class ModelSource {
 
     boolean hasFilesOf(Version version) {
         return version.files().map(SourceFile::location).noneMatch(deleted::contains);
+    }
+
+    /** The number of the one that added it. */
+    long commitOf(SourceFile file) {
+        return Objects.requireNonNull(commitByLocation.get(file.location()));
     }
 
     List<SourceFile> filesOf(long snapshotId) {

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -98,6 +99,13 @@ public record ModelSources(ModelSource source, Scheduler process, Dice dice) imp
                 return all.stream()
                         .limit(all.stream().takeWhile(goesOn).count() + 1)
                         .toList();
+            }
+
+            @Override
+            public Map<String, Long> addedAfter(long sequence, String listing) {
+                return filesAt(listing).stream()
+                        .filter(file -> file.holdsRows() && !source.isDelta() && source.commitOf(file) > sequence)
+                        .collect(Collectors.toMap(SourceFile::location, source::commitOf));
             }
 
             @Override

@@ -263,6 +263,8 @@ public final class RandomRun {
                 new SourceReads(cluster, owner).readFromADeposedSequencer(writer);
             } else if (dice.chance(0.03)) {
                 new UnrecordedReads(cluster, owner).readWhatIsTakenBack(writer);
+            } else if (dice.chance(0.1)) {
+                new UnrecordedReads(cluster, owner).readWhatLosesItsPast(writer);
             } else {
                 writer.step();
             }

@@ -8,6 +8,7 @@ import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.model.ModelQuery;
 import io.tidemark.simulation.model.Question;
 import io.tidemark.simulation.model.Reply;
@@ -69,6 +70,24 @@ final class UnrecordedReads {
         });
     }
 
+    /** The source expires the snapshots before one that other servers have read, and the follower has not seen. */
+    void readWhatLosesItsPast(SourceWriter writer) {
+        client.process().sleep(FOLLOWER_SEES_NOTHING_FOR);
+        Machine sequencer = cluster.sequencer();
+        source.blind(sequencer.process(), FOLLOWER_SEES_NOTHING_FOR.multipliedBy(2));
+        client.process().sleep(Duration.ofMillis(500));
+        writer.appendForNow();
+        writer.step();
+        cluster.servers().stream()
+                .filter(server -> !server.equals(sequencer))
+                .findFirst()
+                .ifPresent(client::through);
+        read(() -> {
+            source.expireAllBut(dice.among(1, 1, 2));
+            client.process().sleep(dice.millis(0, 6000));
+        });
+    }
+
     private void read(Runnable beforeReadingAgain) {
         TableState state = oracle.state();
         // The store may have a slot that nobody has been told of yet.
@@ -92,10 +111,19 @@ final class UnrecordedReads {
                     allowed.contains(snapshot),
                     () -> "A read gave the source's snapshot " + snapshot + ", and not one of " + allowed);
             cluster.world().reachIf(first.reply.instant() > oracle.state().instant(), RarePath.READ_AHEAD_OF_THE_LOG);
-            checkWithLaterPages(question, options, first, snapshot);
+            List<List<@Nullable Object>> rows = checkWithLaterPages(question, options, first, snapshot);
             beforeReadingAgain.run();
             ReadOptions again = options.withAt(first.reply.instant());
-            checkWithLaterPages(question, again, ask(question, again), snapshot);
+            Violation.unless(
+                    checkWithLaterPages(question, again, ask(question, again), snapshot)
+                                    .equals(rows)
+                            && checkWithLaterPages(question, options, first, snapshot)
+                                    .equals(rows),
+                    () -> "Instant " + again.at() + " gave its rows in two orders");
+            cluster.world()
+                    .reachIf(
+                            SnapshotInstants.isRenumbered(oracle.state(), first.reply.instant()),
+                            RarePath.RENUMBERED_INSTANT_READ);
         } catch (TidemarkException e) {
             if (!isTrue(e, Math.min(floor, state.instant()), index, first)) {
                 throw e;
@@ -134,7 +162,8 @@ final class UnrecordedReads {
         });
     }
 
-    private void checkWithLaterPages(Asked question, ReadOptions options, Page first, long snapshot) {
+    private List<List<@Nullable Object>> checkWithLaterPages(
+            Asked question, ReadOptions options, Page first, long snapshot) {
         long instant = first.reply.instant();
         List<List<@Nullable Object>> rows = new ArrayList<>();
         for (Page page = first; page != null; ) {
@@ -150,6 +179,7 @@ final class UnrecordedReads {
         }
         TableModel model = oracle.model().with(instant, snapshot, source.rowsOf(snapshot));
         question.check().accept(model, new Reply(instant, rows, first.reply.stats(), Optional.empty()));
+        return rows;
     }
 
     private boolean isTrue(TidemarkException error, long floor, @Nullable Index index, @Nullable Page first) {
@@ -165,18 +195,15 @@ final class UnrecordedReads {
         };
     }
 
-    /** A snapshot that was read must get its instant, for as long as the source has all that leads up to it. */
+    /** An instant that was read must give its rows again, in their order, for as long as the source itself could. */
     private boolean isGone(Page first, TableState now) {
-        long instant = first.reply.instant();
-        if (SnapshotInstants.resolve(now, instant) < now.horizon()
-                || Following.hasLost(now, SnapshotInstants.resolve(now, instant))) {
+        long instant = SnapshotInstants.resolveRows(now, first.reply.instant());
+        if (instant < now.horizon() || Following.hasLost(now, instant)) {
             return true;
         }
         cluster.world().reach(RarePath.NAMED_INSTANT_NEVER_RECORDED);
-        long before = oracle.model().snapshotAt(instant);
-        List<Long> history = source.history();
         return !now.snapshots().containsKey(instant)
-                && !history.subList(history.indexOf(before), history.lastIndexOf(first.snapshot) + 1).stream()
-                        .allMatch(source::serves);
+                && (!source.serves(first.snapshot)
+                        || source.hasLostOrderOfFiles(oracle.model().snapshotAt(instant), first.snapshot));
     }
 }

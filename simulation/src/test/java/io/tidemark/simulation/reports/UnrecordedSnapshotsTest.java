@@ -7,6 +7,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.SourceView;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
@@ -15,16 +16,22 @@ import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.Count;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.source.SourceHead;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.Turns;
+import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.ModelSources;
 import io.tidemark.simulation.source.SourceWriter;
+import io.tidemark.simulation.world.Dice;
+import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.Naming;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.TableState;
@@ -32,10 +39,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads of snapshots that the follower has not recorded, because it cannot see them yet. */
@@ -51,6 +60,8 @@ class UnrecordedSnapshotsTest {
     private Turns.Node sequencer;
     private Turns.Node reader;
     private Worker worker;
+    private boolean ofDelta;
+    private Settings settings = Settings.DEFAULT;
     private List<String> nextIds = List.of("a", "b", "c");
 
     @Test
@@ -162,7 +173,7 @@ class UnrecordedSnapshotsTest {
             do {
                 restore.run();
                 append("later");
-            } while (SnapshotInstants.nameAfter(recorded, source.look().current(), 1, Long.MAX_VALUE)
+            } while (SnapshotInstants.nameAfter(recorded, next(source.look()), Long.MAX_VALUE)
                             .orElseThrow()
                     != named);
 
@@ -191,6 +202,117 @@ class UnrecordedSnapshotsTest {
 
             assertThat(idsIn(read(sequencer, FRESH.withAfter(page.nextPage().orElseThrow()))))
                     .containsExactly("d", "e");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneWhosePastExpiresUnseenKeepsItsInstantAndPages(boolean allServersEnd) {
+        tell(() -> {
+            append("gone", "copied");
+            writer.deleteByCopying(row -> row[0].equals("gone"));
+            List<String> ids = List.of("d", "e", "f", "g", "h", "i", "j", "k");
+            ids.forEach(this::append);
+            Reply whole = read(reader, FRESH);
+            Reply page = read(reader, FRESH.withLimit(6));
+            append("later");
+            long later = read(reader, FRESH).instant();
+            source.expireAllBut(2);
+            if (allServersEnd) {
+                List.of(reader, sequencer)
+                        .forEach(node -> ((SimulatedProcess) node.context().scheduler()).kill());
+                sequencer = turns.startServer();
+                reader = turns.startServer();
+            }
+            awaitFollower();
+
+            assertThat(SnapshotInstants.isRenumbered(state(), whole.instant())).isTrue();
+            assertThat(read(reader, FRESH.withAt(whole.instant())))
+                    .extracting(Reply::instant, Reply::rows)
+                    .containsExactly(whole.instant(), whole.rows());
+            Reply second = read(
+                    sequencer,
+                    FRESH.withLimit(3)
+                            .withAt(page.instant())
+                            .withAfter(page.nextPage().orElseThrow()));
+            Reply third = read(reader, FRESH.withAfter(second.nextPage().orElseThrow()));
+            assertThat(List.of(second, third)).allMatch(reply -> reply.instant() == page.instant());
+            assertThat(idsIn(second)).containsExactly("f", "g", "h");
+            assertThat(idsIn(third)).containsExactly("i", "j", "k");
+            assertThat(idsIn(read(reader, FRESH.withAt(later)))).hasSize(13).endsWith("later");
+            assertThat(turns.on(
+                            reader.context(),
+                            () -> reader.server().reader("t").count("id", _ -> ALL, FRESH.withAt(page.instant()))))
+                    .extracting(Count::instant, Count::count)
+                    .containsExactly(page.instant(), 12L);
+            assertThatThrownBy(() -> read(reader, FRESH.withAt(page.instant()).withAddresses()))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 2048", "false, 2", "true, 2048"})
+    void oneWhosePastExpiresGivesTheSameRowsAfterAnyCommits(boolean delta, String filesPerPage) {
+        ofDelta = delta;
+        settings = settings.with(Map.of("page_files", filesPerPage));
+        tell(() -> {
+            Dice dice = turns.world().dice();
+            int renumbered = 0;
+            for (int round = 0; round < 50; round++) {
+                long before = source.history().getLast();
+                for (int commit = dice.between(1, 5); commit > 0; commit--) {
+                    nextIds = List.of(round + "." + commit, round + "." + commit + "'");
+                    writer.step();
+                }
+                renumbered += isRenumberedAndRightAfterAnExpiry(before) ? 1 : 0;
+                // Names stay behind the clock.
+                turns.user().sleep(Duration.ofSeconds(10));
+                blindFollower();
+            }
+            assertThat(renumbered).isGreaterThan(5);
+        });
+    }
+
+    private boolean isRenumberedAndRightAfterAnExpiry(long before) {
+        Dice dice = turns.world().dice();
+        long snapshot = source.history().getLast();
+        List<Reply> replies = new ArrayList<>();
+        // A step that is not plain waits for the follower in vain.
+        boolean answered = Client.succeeds(() -> {
+            replies.add(read(reader, FRESH));
+            replies.add(read(
+                    reader,
+                    FRESH.withLimit(Math.max(0, replies.getFirst().rows().size() - dice.between(1, 6)))));
+        });
+        source.expireAllBut(dice.between(1, 2));
+        awaitFollower();
+        if (!answered || source.hasLostOrderOfFiles(before, snapshot)) {
+            return false;
+        }
+        Reply whole = replies.getFirst();
+        Reply page = replies.getLast();
+        assertThat(read(sequencer, FRESH.withAt(whole.instant())).rows()).isEqualTo(whole.rows());
+        page.nextPage()
+                .ifPresent(next -> assertThat(
+                                read(reader, FRESH.withAfter(next)).rows())
+                        .isEqualTo(whole.rows()
+                                .subList(page.rows().size(), whole.rows().size())));
+        return SnapshotInstants.isRenumbered(state(), whole.instant());
+    }
+
+    @Test
+    void oneThatBringsAFileBackWaitsForTheFollower() {
+        ofDelta = true;
+        tell(() -> {
+            turns.user().sleep(BLIND_FOR.minusSeconds(2));
+            Runnable restore = writer.markForRollback();
+            writer.removeAllFiles();
+            restore.run();
+
+            Reply reply = read(reader, FRESH);
+
+            assertThat(idsIn(reply)).containsExactly("a", "b", "c");
+            assertThat(reply.instant()).isLessThanOrEqualTo(state().instant());
         });
     }
 
@@ -268,6 +390,10 @@ class UnrecordedSnapshotsTest {
         });
     }
 
+    private static SnapshotInstants.Next next(SourceHead head) {
+        return new SnapshotInstants.Next(head.current(), 1, Naming.of(head.identityOf(head.current())));
+    }
+
     private List<Long> instantsOfOtherRecords(int count) {
         return turns.on(
                 sequencer.context(),
@@ -319,9 +445,13 @@ class UnrecordedSnapshotsTest {
     private void tell(Runnable script) {
         Schema schema = Story.schema(List.of(), "id string", "leg long");
         turns = new Turns(Turns.StoreKind.AWS)
+                .with(settings)
                 .adjusting(node -> node.following(
                         new ModelSources(source, node.scheduler(), turns.world().dice())));
         source = new ModelSource(schema, turns.objects(), turns.world()::nanos);
+        if (ofDelta) {
+            source.takeDeltasManners();
+        }
         writer = new SourceWriter(
                 source,
                 turns.world(),

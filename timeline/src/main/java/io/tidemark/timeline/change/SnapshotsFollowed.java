@@ -14,6 +14,7 @@ import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Intake;
+import io.tidemark.timeline.state.Naming;
 import io.tidemark.timeline.state.PassedTime;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.Snapshot;
@@ -58,6 +59,7 @@ public record SnapshotsFollowed(
      * @param stagedPages the files of so many of the follower's {@link Intake} come before those
      * @param keys its equality deletes, which become a commit of the tail; null for none
      * @param distance from the snapshot before, which gives its instant: see {@link SnapshotInstants}
+     * @param naming null if its source does not count commits, and up to format 14
      */
     public record Step(
             SourceSnapshot snapshot,
@@ -66,9 +68,10 @@ public record SnapshotsFollowed(
             List<Long> removed,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) int stagedPages,
             @Since(6) @Nullable List<Keys> keys,
-            @Since(6) int distance) {
+            @Since(6) int distance,
+            @Since(6) @Nullable Naming naming) {
         public Step(SourceSnapshot snapshot, long sinceMillis, List<Added> added, List<Long> removed, int stagedPages) {
-            this(snapshot, sinceMillis, added, removed, stagedPages, null, 0);
+            this(snapshot, sinceMillis, added, removed, stagedPages, null, 0, null);
         }
 
         public Step(SourceSnapshot snapshot, long sinceMillis, List<Added> added, List<Long> removed) {
@@ -77,11 +80,27 @@ public record SnapshotsFollowed(
 
         public Step with(List<Keys> deleted) {
             return new Step(
-                    snapshot, sinceMillis, added, removed, stagedPages, deleted.isEmpty() ? null : deleted, distance);
+                    snapshot,
+                    sinceMillis,
+                    added,
+                    removed,
+                    stagedPages,
+                    deleted.isEmpty() ? null : deleted,
+                    distance,
+                    naming);
         }
 
-        public Step after(int commits) {
-            return new Step(snapshot, sinceMillis, added, removed, stagedPages, keys, commits);
+        public Step after(int commits, @Nullable Naming itsNaming) {
+            return new Step(snapshot, sinceMillis, added, removed, stagedPages, keys, commits, itsNaming);
+        }
+
+        /** For a snapshot that must not get a name which reads may have given. */
+        public Step unnamed() {
+            return after(SnapshotInstants.ANEW, naming == null ? null : naming.passing(0));
+        }
+
+        public SnapshotInstants.Next next() {
+            return new SnapshotInstants.Next(snapshot, distance, naming);
         }
     }
 
@@ -160,15 +179,11 @@ public record SnapshotsFollowed(
         List<Long> instants = new ArrayList<>();
         for (Step step : steps) {
             // The level may have risen since vectors were stamped with consecutive instants.
-            int distance = vectors == null ? step.distance : SnapshotInstants.UNCOUNTED;
+            Step counted = vectors == null ? step : step.after(SnapshotInstants.UNCOUNTED, null);
             SnapshotInstants.Place place =
-                    SnapshotInstants.place(draft.snapshots, used, step.snapshot, distance, draft.timeMillis);
+                    SnapshotInstants.place(draft.snapshots, used, counted.next(), draft.timeMillis);
             draft.instant = place.instant();
-            apply(
-                    draft,
-                    step,
-                    place.named(),
-                    SnapshotInstants.formerNames(draft.snapshots, step.snapshot, distance, place.instant()));
+            apply(draft, counted, place.named());
             instants.add(draft.instant);
             used = draft.instant;
         }
@@ -247,7 +262,7 @@ public record SnapshotsFollowed(
                 doubted.key));
     }
 
-    private void apply(Draft draft, Step step, boolean named, List<Long> formerNames) {
+    private void apply(Draft draft, Step step, boolean named) {
         // A snapshot's deletes may reach its own files.
         long foldedThrough = unappliedKey == null && deletes == null ? draft.instant : draft.instant - 1;
         long firstNewFile = draft.files.nextId();
@@ -295,7 +310,8 @@ public record SnapshotsFollowed(
                         draft.instant,
                         Map.of(),
                         named,
-                        formerNames));
+                        SnapshotInstants.formerNames(draft.snapshots, step.next(), draft.instant),
+                        SnapshotInstants.renumberedAt(draft.snapshots, step.next(), draft.instant)));
         draft.note(
                 Event.Kind.SNAPSHOT,
                 snapshot.operation() + " " + snapshot.id(),

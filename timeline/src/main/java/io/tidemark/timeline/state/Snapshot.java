@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param named see {@link SnapshotInstants}
  * @param formerName an earlier instant that reads may have given it, or 0
  * @param furtherNames more of those, after several restarts; null for none
+ * @param renumberedAt under its former names before this instant, reads may have given its files other ids; 0 for none
  */
 public record Snapshot(
         long instant,
@@ -27,12 +28,13 @@ public record Snapshot(
         Map<String, String> summary,
         @Since(6) boolean named,
         @Since(6) long formerName,
-        @Since(6) @Nullable List<Long> furtherNames) {
+        @Since(6) @Nullable List<Long> furtherNames,
+        @Since(6) long renumberedAt) {
     private static final Map<String, String> UNRECORDED = Map.of("recorded", "false");
 
     public Snapshot(
             long instant, long id, long parentId, long timeMillis, long lastWrite, Map<String, String> summary) {
-        this(instant, id, parentId, timeMillis, lastWrite, summary, false, List.of());
+        this(instant, id, parentId, timeMillis, lastWrite, summary, false, List.of(), 0);
     }
 
     public Snapshot(
@@ -43,7 +45,8 @@ public record Snapshot(
             long lastWrite,
             Map<String, String> summary,
             boolean named,
-            List<Long> formerNames) {
+            List<Long> formerNames,
+            long renumberedAt) {
         this(
                 instant,
                 id,
@@ -53,7 +56,8 @@ public record Snapshot(
                 summary,
                 named,
                 formerNames.isEmpty() ? 0 : formerNames.getFirst(),
-                formerNames.size() < 2 ? null : List.copyOf(formerNames.subList(1, formerNames.size())));
+                formerNames.size() < 2 ? null : List.copyOf(formerNames.subList(1, formerNames.size())),
+                renumberedAt);
     }
 
     public Snapshot {
@@ -63,7 +67,17 @@ public record Snapshot(
 
     /** For a state that one server has worked out for its reads, and that is never stored. */
     Snapshot asUnrecorded() {
-        return new Snapshot(instant, id, parentId, timeMillis, lastWrite, UNRECORDED, named, formerName, furtherNames);
+        return new Snapshot(
+                instant,
+                id,
+                parentId,
+                timeMillis,
+                lastWrite,
+                UNRECORDED,
+                named,
+                formerName,
+                furtherNames,
+                renumberedAt);
     }
 
     /** The latest first. */
@@ -74,6 +88,11 @@ public record Snapshot(
                                 Stream.of(formerName),
                                 Stream.ofNullable(furtherNames).flatMap(List::stream))
                         .toList();
+    }
+
+    /** Whether a read may have had it before its record. */
+    public boolean mayHaveBeenNamed() {
+        return named || formerName > 0;
     }
 
     @SuppressWarnings("ReferenceEquality")

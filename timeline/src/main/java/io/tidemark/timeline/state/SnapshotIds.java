@@ -58,9 +58,7 @@ public final class SnapshotIds {
         }
         Snapshot stored = inForce.getValue();
         // A read may have had it before its record, which alone fixes its time and its place.
-        return fingerprint(
-                state,
-                stored.named() || stored.formerName() > 0 ? new Snapshot(0, stored.id(), 0, 0, 0, Map.of()) : stored);
+        return fingerprint(state, stored.mayHaveBeenNamed() ? new Snapshot(0, stored.id(), 0, 0, 0, Map.of()) : stored);
     }
 
     /** Clients keep these, so the formula is part of the stored format. */

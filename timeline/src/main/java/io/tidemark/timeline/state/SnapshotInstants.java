@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>No other record takes a name within the reach.
  *   <li>A snapshot that cannot be recorded at its name goes beyond the reach. If other records, or a restart, have merely passed the
- *       name, it still stands for that snapshot.
+ *       name, it still stands for that snapshot. If the follower has {@linkplain Naming#passed passed steps}, it stands for its rows.
  *   <li>Any other name that no snapshot has taken is expired.
  * </ol>
  */
@@ -40,6 +40,27 @@ public final class SnapshotInstants {
     /** So many other records may come before the follower meets a snapshot that a read has named. */
     private static final long SPARE_INSTANTS = 1024;
 
+    /** Each pass of steps adds one, and a follower that is always outrun would keep a reach of them. */
+    private static final int MOST_FORMER_NAMES = 64;
+
+    /**
+     * A snapshot as it follows the one before.
+     *
+     * @param distance how many commits the source has made since
+     * @param naming null in records up to format 14
+     */
+    public record Next(
+            SourceSnapshot snapshot, int distance, @Nullable Naming naming) {
+        /** The commits by which reads have counted to it. */
+        int counted() {
+            return isRenumbered() ? Objects.requireNonNull(naming).passed() : distance;
+        }
+
+        public boolean isRenumbered() {
+            return naming != null && naming.passed() > 0;
+        }
+    }
+
     /** Where a snapshot goes. */
     public record Place(long instant, boolean named) {}
 
@@ -52,27 +73,26 @@ public final class SnapshotInstants {
                 : from;
     }
 
-    /**
-     * @param used the last instant that a record has taken
-     * @param distance how many commits the source has made since the last of the snapshots
-     */
-    public static Place place(
-            NavigableMap<Long, Snapshot> snapshots, long used, SourceSnapshot next, int distance, long timeMillis) {
+    /** @param used the last instant that a record has taken */
+    public static Place place(NavigableMap<Long, Snapshot> snapshots, long used, Next next, long timeMillis) {
         Map.Entry<Long, Snapshot> last = snapshots.floorEntry(Long.MAX_VALUE);
         long free = used + 1;
         if (last != null && last.getValue().named()) {
-            long name = nameAfter(last.getKey(), next, distance, timeMillis).orElse(0);
-            if (name > used) {
+            long name = nameAfter(last.getKey(), next, timeMillis).orElse(0);
+            if (name > used && !next.isRenumbered()) {
                 return new Place(name, true);
             }
             free = Math.max(free, endOfReach(last.getKey()));
         }
         long name = startOfBlock(free, 1) + offsetOf(next, free);
-        return distance != UNCOUNTED && staysBehind(name, timeMillis) ? new Place(name, true) : new Place(free, false);
+        return next.distance != UNCOUNTED && staysBehind(name, timeMillis)
+                ? new Place(name, true)
+                : new Place(free, false);
     }
 
-    /** The instant of a snapshot that follows a named one, unless other records pass it first. */
-    public static OptionalLong nameAfter(long named, SourceSnapshot next, int distance, long timeMillis) {
+    /** The name of a snapshot that follows a named one. */
+    public static OptionalLong nameAfter(long named, Next next, long timeMillis) {
+        int distance = next.counted();
         long name = startOfBlock(named, distance) + offsetOf(next, named);
         return distance > 0 && distance <= REACH && staysBehind(name, timeMillis)
                 ? OptionalLong.of(name)
@@ -80,14 +100,22 @@ public final class SnapshotInstants {
     }
 
     /** The names that reads may have given a snapshot which is recorded in another place, the latest first. */
-    public static List<Long> formerNames(
-            NavigableMap<Long, Snapshot> snapshots, SourceSnapshot next, int distance, long instant) {
+    public static List<Long> formerNames(NavigableMap<Long, Snapshot> snapshots, Next next, long instant) {
         // Reads that began before the last one was recorded have counted on from one of its former names.
         return namesOfTheLast(snapshots).stream()
-                .flatMap(before -> nameAfter(before, next, distance, Long.MAX_VALUE).stream()
+                .flatMap(before -> nameAfter(before, next, Long.MAX_VALUE).stream()
                         .filter(name -> name != instant && isInReach(snapshots.floorEntry(before), name))
                         .boxed())
+                .limit(MOST_FORMER_NAMES)
                 .toList();
+    }
+
+    /** See {@link Snapshot#renumberedAt}, for the next one. It has the ids of all files before it. */
+    public static long renumberedAt(NavigableMap<Long, Snapshot> snapshots, Next next, long instant) {
+        if (formerNames(snapshots, next, instant).isEmpty()) {
+            return 0;
+        }
+        return next.isRenumbered() ? instant : snapshots.lastEntry().getValue().renumberedAt();
     }
 
     /** All from which reads may have counted on, the latest first. */
@@ -99,21 +127,36 @@ public final class SnapshotInstants {
                 .toList();
     }
 
-    /** The instant of the state at which to read one that a reply has named. */
+    /** The instant of the state at which to read one that a reply has named, with the same file ids. */
     public static long resolve(TableState state, long instant) {
+        Snapshot bearer = bearerOf(state, instant);
+        return bearer == null || instant < bearer.renumberedAt() ? instant : bearer.instant();
+    }
+
+    /** Likewise, for work that has no file ids from an earlier state. */
+    public static long resolveRows(TableState state, long instant) {
+        return bearerOf(state, instant) instanceof Snapshot bearer ? bearer.instant() : instant;
+    }
+
+    public static boolean isRenumbered(TableState state, long instant) {
+        return resolve(state, instant) != resolveRows(state, instant);
+    }
+
+    /** The snapshot that has this former name. */
+    private static @Nullable Snapshot bearerOf(TableState state, long instant) {
         if (hasFormOfAName(instant)
                 && state.following() != null
                 && !state.snapshots().containsKey(instant)) {
             for (Snapshot later : state.snapshots().tailMap(instant, false).values()) {
                 if (later.formerNames().contains(instant)) {
-                    return later.instant();
+                    return later;
                 }
                 if (!leadsUpTo(later, instant, state)) {
                     break;
                 }
             }
         }
-        return instant;
+        return null;
     }
 
     /** Whether a read may have given this instant to a snapshot that the follower has yet to record. */
@@ -185,9 +228,15 @@ public final class SnapshotInstants {
     }
 
     /** A source that is put back to a backup counts again from there, so the count alone does not tell a snapshot. The sequencer keeps apart two whose checksums meet. */
-    private static long offsetOf(SourceSnapshot snapshot, long after) {
+    private static long offsetOf(Next next, long after) {
+        long checksum = next.naming == null ? chainedChecksum(next.snapshot, after) : next.naming.checksum();
+        return Math.floorMod(checksum, HALF / 2) * 2;
+    }
+
+    /** Logs up to format 14 are replayed with it. */
+    private static long chainedChecksum(SourceSnapshot snapshot, long after) {
         CRC32C sum = new CRC32C();
         sum.update((after + " " + snapshot.id() + " " + snapshot.listing()).getBytes(StandardCharsets.UTF_8));
-        return sum.getValue() % (HALF / 2) * 2;
+        return sum.getValue();
     }
 }

@@ -160,7 +160,9 @@ class SnapshotInstantsTest {
         return apply(
                 state,
                 new SnapshotsFollowed(
-                        List.of(new SnapshotsFollowed.Step(snapshot, id, List.of(), List.of()).after(distance)), null));
+                        List.of(new SnapshotsFollowed.Step(snapshot, id, List.of(), List.of())
+                                .after(distance, Naming.of(snapshot.listing()))),
+                        null));
     }
 
     private static TableState apply(TableState state, Change change) {

@@ -117,9 +117,10 @@ public final class SourceHistory {
             return Optional.empty();
         }
         TableState state = view.stateWith(instant);
-        state.checkReadable(instant);
-        audit.doubts().requireNoDifference(state, instant);
-        return Optional.ofNullable(state.snapshots().floorEntry(SnapshotInstants.resolve(state, instant)))
+        long recorded = SnapshotInstants.resolveRows(state, instant);
+        state.checkReadable(recorded);
+        audit.doubts().requireNoDifference(state, recorded);
+        return Optional.ofNullable(state.snapshots().floorEntry(recorded))
                 .map(entry -> entry.getValue().id())
                 .filter(id -> id != SourceSnapshot.NO_ID);
     }
@@ -148,8 +149,8 @@ public final class SourceHistory {
         }
         List<Column> searched =
                 index == null ? List.of() : state.index(index).spec().terms().sources();
-        long snapshot =
-                Objects.requireNonNullElse(state.snapshots().floorKey(SnapshotInstants.resolve(state, instant)), 0L);
+        long snapshot = Objects.requireNonNullElse(
+                state.snapshots().floorKey(SnapshotInstants.resolveRows(state, instant)), 0L);
         if (following.reuses().get(Following.OTHER_VALUES) instanceof Following.Reuse outdated
                 && snapshot <= outdated.lastSnapshot()) {
             throw ErrorCode.EXPIRED.error("Instant " + instant + " has expired: the source of table '" + state.name()
