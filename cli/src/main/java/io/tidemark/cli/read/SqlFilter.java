@@ -5,7 +5,6 @@ import io.tidemark.client.Filter;
 import io.tidemark.client.Match;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.format.schema.Values;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import net.sf.jsqlparser.expression.BinaryExpression;
 import net.sf.jsqlparser.expression.BooleanValue;
 import net.sf.jsqlparser.expression.CastExpression;
 import net.sf.jsqlparser.expression.DateTimeLiteralExpression;
+import net.sf.jsqlparser.expression.DateUnitExpression;
 import net.sf.jsqlparser.expression.DoubleValue;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.Function;
@@ -99,7 +99,7 @@ public final class SqlFilter {
                         termOf(argumentsOf(call).getFirst()),
                         Match.contains(valueOf(argumentsOf(call).getLast())));
             case BooleanValue constant -> constant.getValue() ? Filter.and() : Filter.or();
-            case Column column -> Filter.of(termOf(column), Match.equalTo(new RawValue("true")));
+            case Column _, DateUnitExpression _ -> Filter.of(termOf(sql), Match.equalTo(new RawValue("true")));
             default ->
                 throw invalid(sql, "a filter has =, <>, <, <=, >, >=, BETWEEN, IN, LIKE, IS NULL, AND, OR and NOT");
         };
@@ -184,12 +184,17 @@ public final class SqlFilter {
 
     private static boolean isTerm(Expression sql) {
         Expression bare = bare(sql);
-        return bare instanceof Column || bare instanceof Function || bare instanceof ArrayExpression;
+        return bare instanceof Column
+                || bare instanceof DateUnitExpression
+                || bare instanceof Function
+                || bare instanceof ArrayExpression;
     }
 
     private static String termOf(Expression sql) {
         return switch (bare(sql)) {
             case Column column when column.getArrayConstructor() == null -> nameOf(column);
+            // The parser takes names such as day for units, and loses their letter case.
+            case DateUnitExpression unit -> unit.getASTNode().jjtGetFirstToken().image;
             case Column map
             when map.getArrayConstructor().getExpressions().size() == 1 ->
                 keyed(nameOf(map), map.getArrayConstructor().getExpressions().getFirst());
@@ -229,7 +234,7 @@ public final class SqlFilter {
             return name.replace(SqlText.ELEMENTS, "[]");
         }
         String quote = name.substring(0, 1);
-        return name.substring(1, name.length() - 1).replace(quote + quote, quote);
+        return SqlText.withBackslashes(name.substring(1, name.length() - 1)).replace(quote + quote, quote);
     }
 
     /** None, if the call has more to it than its arguments. */
@@ -245,7 +250,7 @@ public final class SqlFilter {
         return switch (bare(sql)) {
             case StringValue text
             when text.getPrefix() == null && text.toString().startsWith("'") ->
-                text.getValue().replace("''", "'");
+                SqlText.withBackslashes(text.getValue()).replace("''", "'");
             case LongValue _, DoubleValue _ -> numberOf(sql, bare(sql).toString());
             case SignedExpression signed
             when signed.getSign() != '~'
@@ -285,7 +290,6 @@ public final class SqlFilter {
         String place = part.getASTNode() == null
                 ? ""
                 : SqlText.placeOf(part.getASTNode().jjtGetFirstToken()) + ", ";
-        return ErrorCode.INVALID.error("Invalid filter at " + place
-                + Values.abbreviate(part.toString().replace(SqlText.ELEMENTS, "[]")) + ": " + why);
+        return ErrorCode.INVALID.error("Invalid filter at " + place + SqlText.shown(part.toString()) + ": " + why);
     }
 }

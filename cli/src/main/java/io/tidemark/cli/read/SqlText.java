@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.parser.CCJSqlParser;
 import net.sf.jsqlparser.parser.CCJSqlParserConstants;
@@ -21,6 +22,9 @@ final class SqlText {
     /** Stands for {@code []}, which SQL lacks. It is as long, and may be part of a name. */
     static final String ELEMENTS = "#$";
 
+    /** Stands for a backslash, which the parser sometimes takes for an escape. No argument of a command can hold it. */
+    private static final char BACKSLASH = '\0';
+
     /** The parser's time grows steeply with it. */
     private static final int MOST_DEPTH = 16;
 
@@ -28,7 +32,8 @@ final class SqlText {
     private static final int MOST_WORDS_THAT_JOIN = 2048;
     private static final Duration PATIENCE = Duration.ofSeconds(5);
     private static final Pattern MARKS =
-            Pattern.compile("'[^']*+'|\"[^\"]*+\"|`[^`]*+`|\\[\\]|[()\\[\\]]|(?i:\\b(?:and|or|not)\\b)");
+            Pattern.compile("'[^']*+'|\"[^\"]*+\"|`[^`]*+`|(?<comment>--[^\\r\\n]*+|(?s:/\\*.*?\\*/))|/[/*]"
+                    + "|\\[\\]|[()\\[\\]]|(?i:\\b(?:and|or|not)\\b)");
 
     private SqlText() {}
 
@@ -68,15 +73,38 @@ final class SqlText {
                 + Math.max(1, token.beginColumn);
     }
 
+    /** Text or a name in quotes, as it was given. */
+    static String withBackslashes(String parsed) {
+        return parsed.replace(BACKSLASH, '\\');
+    }
+
+    /** A part of the filter, for an error. */
+    static String shown(String parsed) {
+        return Values.abbreviate(withBackslashes(parsed).replace(ELEMENTS, "[]"));
+    }
+
+    /** The parser must find the same quotes as this does, so it gets no comments. Every character keeps its place. */
     private static String prepared(String sql) {
         if (sql.length() > MOST_CHARACTERS) {
             throw tooLarge("more than " + MOST_CHARACTERS + " characters");
         }
-        StringBuilder prepared = new StringBuilder(sql);
+        if (sql.indexOf(BACKSLASH) >= 0) {
+            throw ErrorCode.INVALID.error("Invalid filter: it has a NUL character");
+        }
+        StringBuilder prepared = new StringBuilder(sql.replace('\\', BACKSLASH));
         int depth = 0;
         int joins = 0;
         for (Matcher mark = MARKS.matcher(sql); mark.find(); ) {
+            if (mark.group("comment") != null) {
+                IntStream.range(mark.start(), mark.end())
+                        .filter(place -> sql.charAt(place) != '\n')
+                        .forEach(place -> prepared.setCharAt(place, ' '));
+                continue;
+            }
             switch (mark.group()) {
+                case "//", "/*" ->
+                    throw ErrorCode.INVALID.error("Invalid filter at character " + (mark.start() + 1)
+                            + ": a comment begins with --, or lies between /* and */");
                 case "[]" -> prepared.replace(mark.start(), mark.end(), ELEMENTS);
                 case "(", "[" -> depth++;
                 case ")", "]" -> depth--;
@@ -97,7 +125,7 @@ final class SqlText {
                 token.kind == CCJSqlParserConstants.EOF
                         ? "Invalid filter: it ends too early, at " + placeOf(token)
                         : "Invalid filter at " + placeOf(token) + ": cannot go on with "
-                                + Values.abbreviate(token.image)
+                                + shown(token.image)
                                 + ". Text goes in single quotes, and a name that is a word of SQL in double quotes.");
     }
 

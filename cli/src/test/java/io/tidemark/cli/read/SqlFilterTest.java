@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.Filter;
+import io.tidemark.client.Match;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.fuzz.Fuzz;
 import java.util.ArrayList;
@@ -29,6 +30,9 @@ class SqlFilterTest {
             status = 'a\\' and value = 'x''y' | {"and":[{"equals":"a\\\\","column":"status"},{"equals":"x'y","column":"value"}]}
             m['it''s'] like '%%x%'          | {"contains":"x","column":"m['it''s']"}
             words(a.m[7]) = 'x'             | {"equals":"x","column":"words(a.m['7'])"}
+            day >= 'x' and 7 = (Hour)       | {"and":[{"from":"x","to":null,"column":"day"},{"equals":7,"column":"Hour"}]}
+            lower(month) in ('x') or year   | {"or":[{"in":["x"],"column":"lower(month)"},{"equals":true,"column":"year"}]}
+            "a\\" like 'b\\%' escape '\\'     | {"equals":"b%","column":"a\\\\"}
             .5 >= a                         | {"from":null,"through":0.5,"column":"a"}
             a = 12345678901234567890.10     | {"equals":12345678901234567890.10,"column":"a"}
             """)
@@ -43,6 +47,8 @@ class SqlFilterTest {
             a = 1 and                  | Invalid filter
             a = 1 and b = 'x           | quote is not closed
             a = 1 and b = c            | character 15, c: expected a number
+            a = 4 // 2                 | character 7: a comment begins with --
+            a = 4 /* or a = 5          | character 7: a comment begins with --
             a = null                   | Use IS NULL
             a + 1 = 2                  | a + 1: expected a column
             a like 'x%y'               | a pattern may be
@@ -53,6 +59,23 @@ class SqlFilterTest {
         assertThatThrownBy(() -> SqlFilter.parse(sql))
                 .isInstanceOf(TidemarkException.class)
                 .hasMessageContaining(message);
+    }
+
+    @Test
+    void textStaysAsItWasGivenBesideAnyComment() {
+        List<String> pieces = List.of("\\", "'", "\"", "`", "[]", "#$", "--", "//", "/*", "*/", "\n", " or a = ");
+        for (String comment : List.of("", "/* it's \uD83D\uDCE6 */", "-- it's \"\n")) {
+            for (String first : pieces) {
+                for (String second : pieces) {
+                    String text = first + second;
+                    String condition = "a = '" + text.replace("'", "''") + "'";
+                    Filter meant = Filter.of("a", Match.equalTo(text));
+
+                    assertThat(SqlFilter.parse(condition + comment + " or " + condition))
+                            .hasToString(Filter.or(meant, meant).toString());
+                }
+            }
+        }
     }
 
     @Test
