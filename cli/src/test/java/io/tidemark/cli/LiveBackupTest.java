@@ -214,6 +214,7 @@ class LiveBackupTest {
             site.shell.fails(2, "backup elsewhere", "not inside an allowed place", "--allow");
             site.shell.fails(2, "backup lake/files", "it holds 'a.parquet'");
             site.shell.fails(2, "backup lake/files/a.parquet", "it is a file");
+            site.shell.fails(2, "backup lake/files/a.parquet/b", "lies below one");
             site.shell.fails(2, "backup lake/others", "another cluster");
             site.shell.fails(2, "backup lake/used", "a cluster has run on it");
             assertThatThrownBy(() -> new Site(folder, lake.resolve("own")).close())

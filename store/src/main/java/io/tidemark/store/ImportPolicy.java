@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which files may be taken in place, and gives each of them one spelling. */
@@ -78,8 +79,11 @@ public final class ImportPolicy {
             throw ErrorCode.INVALID.error(
                     "Cannot back up into " + uri + ": it is in a folder that Tidemark writes and cleans");
         }
-        if (Locations.isFileUri(location) && !location.endsWith("/") && Files.exists(Locations.pathOf(location))) {
-            throw ErrorCode.INVALID.error("Cannot back up into " + uri + ": it is a file. Give an empty folder.");
+        if (Locations.isFileUri(location)
+                && Stream.iterate(Locations.pathOf(location), Objects::nonNull, Path::getParent)
+                        .anyMatch(path -> Files.exists(path) && !Files.isDirectory(path))) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot back up into " + uri + ": it is a file, or lies below one. Give an empty folder.");
         }
         return Locations.asFolder(location);
     }
