@@ -54,7 +54,7 @@ public record ReadLiveness(List<KeysRef> keySets, List<DeleteLogShard> shards, L
                         var _ = stretch.get();
                     });
         }
-        vectors.forEach(readers.vectors()::read);
+        vectors.forEach(readers.vectors()::check);
         return true;
     }
 

@@ -141,11 +141,22 @@ public final class DeletionVector {
 
     /** A long vector is never held in its stored form, which can be twenty times as large as the decoded one. */
     static DeletionVector read(ObjectStore store, Slice slice) {
-        if (slice.length() <= WINDOW_BYTES) {
-            return decode(store.read(slice), slice.location());
-        }
-        Decoder decoder = new Decoder(slice.location());
         HighWater memory = new HighWater(new HeapRoom("one file's deleted rows"));
+        return readInWindows(store, slice, rows -> memory.reach(rows.finish().memoryBytes()))
+                .finish();
+    }
+
+    /** Throws what {@link #read} would for damage, but holds only one window's rows. */
+    static void check(ObjectStore store, Slice slice) {
+        readInWindows(store, slice, Appender::forgetRows);
+    }
+
+    private static Appender readInWindows(ObjectStore store, Slice slice, Consumer<Appender> afterWindow) {
+        Decoder decoder = new Decoder(slice.location());
+        if (slice.length() <= WINDOW_BYTES) {
+            decoder.take(ENVELOPE.open(store.read(slice), slice.location()), true);
+            return decoder.all;
+        }
         ENVELOPE.openInWindows(
                 (offset, length, target, at) -> store.read(slice.slice(offset, length), null, target, at),
                 slice.length(),
@@ -153,9 +164,9 @@ public final class DeletionVector {
                 slice.location(),
                 (window, last) -> {
                     decoder.take(window, last);
-                    memory.reach(decoder.all.finish().memoryBytes());
+                    afterWindow.accept(decoder.all);
                 });
-        return decoder.all.finish();
+        return decoder.all;
     }
 
     private void forEachStoredNumber(LongConsumer numbers) {
@@ -222,8 +233,8 @@ public final class DeletionVector {
 
     /** Takes dead rows in order, after the first ones of another vector. */
     private static final class Appender {
-        private final PackedLongs.Builder liveBefore;
-        private final PackedLongs.Builder instants;
+        private PackedLongs.Builder liveBefore;
+        private PackedLongs.Builder instants;
         private int last;
 
         Appender(DeletionVector start, int count) {
@@ -239,6 +250,12 @@ public final class DeletionVector {
             liveBefore.add((long) position - instants.size());
             instants.add(instant);
             last = position;
+        }
+
+        /** Later rows must still come after them. */
+        void forgetRows() {
+            liveBefore = new PackedLongs.Builder();
+            instants = new PackedLongs.Builder();
         }
 
         DeletionVector finish() {

@@ -39,6 +39,16 @@ public final class VectorReader {
         return read(slice, () -> Twins.either(() -> fetch(slice), () -> fetch(Twins.of(slice))));
     }
 
+    /** Throws if neither twin is sound. It asks the store, and needs little memory however large the vector is. */
+    public void check(Slice slice) {
+        Twins.either(() -> check(store, slice), () -> check(store, Twins.of(slice)));
+    }
+
+    private static Slice check(ObjectStore store, Slice copy) {
+        DeletionVector.check(store, copy);
+        return copy;
+    }
+
     /** Neighbours in a pack share a request. */
     public List<DeletionVector> readAll(List<Slice> slices, Scheduler scheduler) {
         DeletionVector[] vectors = new DeletionVector[slices.size()];
