@@ -8,6 +8,7 @@ import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.engine.rpc.Message;
 import io.tidemark.simulation.world.Faults;
 import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.World;
@@ -24,6 +25,7 @@ import io.tidemark.store.Stores;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.store.wrapper.NearStore;
 import io.tidemark.store.wrapper.RequestKind;
+import io.tidemark.timeline.log.Smile;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +38,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -104,6 +107,7 @@ public final class Turns {
     private final long turnNanos;
     private UnaryOperator<NodeContext> adjustment = UnaryOperator.identity();
     private Settings settings = Settings.DEFAULT;
+    private Predicate<byte[]> lost = _ -> false;
     private boolean oneMachine;
 
     public Turns(StoreKind kind) {
@@ -130,6 +134,12 @@ public final class Turns {
     /** Such as to give them sources to follow. */
     public Turns adjusting(UnaryOperator<NodeContext> contexts) {
         adjustment = contexts;
+        return this;
+    }
+
+    /** No server gets such a message. */
+    public Turns losing(Class<? extends Message> kind) {
+        lost = message -> kind.isInstance(Smile.read(message, Message.class));
         return this;
     }
 
@@ -240,7 +250,7 @@ public final class Turns {
     private final class Wire implements Transport {
         @Override
         public byte[] call(String url, byte[] message, Duration timeout) {
-            return send(url, servers.get(url), timeout, server -> server.handle(message));
+            return send(url, lost.test(message) ? null : servers.get(url), timeout, server -> server.handle(message));
         }
 
         @Override

@@ -4,6 +4,7 @@ import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.cleanup.ReadPins;
 import io.tidemark.engine.follow.Follower;
+import io.tidemark.engine.follow.WayToSource;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.engine.isolation.WritesInFlight;
@@ -52,12 +53,13 @@ public record Leadership(
             KeptEntries entries,
             FileRoom room,
             BooleanSupplier hasName,
+            WayToSource.OtherServers others,
             Supplier<TableReader> reader) {
         IndexJobs indexes = new IndexJobs(term, entries);
         Builds builds = new Builds(term);
         ReadPins readPins = new ReadPins(term);
         TableJobs jobs = new TableJobs(term, timeline, indexes, builds, newDeletes, readPins);
-        Follower follower = new Follower(term, room, hasName);
+        Follower follower = new Follower(term, room, hasName, others);
         // First, since no job may meet a file that the source has expired before the follower can explain that.
         follower.start();
         builds.start();

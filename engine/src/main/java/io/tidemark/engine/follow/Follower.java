@@ -87,6 +87,7 @@ public final class Follower {
     private final ReusedNames reusedNames;
     private final OutdatedSnapshots outdated;
     private final ReadsAhead reads;
+    private final WayToSource way;
     private final FileRoom room;
     private final CommitFrequency frequency;
     private final BooleanSupplier hasName;
@@ -119,8 +120,9 @@ public final class Follower {
     private final AtomicReference<@Nullable Set<Long>> toBindAgain = new AtomicReference<>();
 
     /** @param hasName a table whose creation was cut short is nobody's, and follows nothing by itself */
-    public Follower(Term term, FileRoom room, BooleanSupplier hasName) {
+    public Follower(Term term, FileRoom room, BooleanSupplier hasName, WayToSource.OtherServers others) {
         this.hasName = hasName;
+        this.way = new WayToSource(term, others);
         this.frequency = new CommitFrequency(
                 term.scheduler(), term.settings(), term.state().following() == null ? TableState.UNBORN : term.state());
         this.room = room;
@@ -545,7 +547,7 @@ public final class Follower {
     private SourceHead look() {
         SourceHead head = null;
         try {
-            head = term.node().sources().look(following().source());
+            head = way.look(following().source());
             return head.seenBy(term.state());
         } finally {
             lookFailed = head == null;

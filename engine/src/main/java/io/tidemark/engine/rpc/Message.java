@@ -11,6 +11,7 @@ import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.tail.ComingPart;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.log.Vouch;
+import io.tidemark.timeline.state.SourceName;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Message.AskEnd.class),
     @JsonSubTypes.Type(Message.Wake.class),
     @JsonSubTypes.Type(Message.TryStores.class),
+    @JsonSubTypes.Type(Message.TrySource.class),
+    @JsonSubTypes.Type(Message.TakeFollowed.class),
     @JsonSubTypes.Type(Message.AskHashes.class),
     @JsonSubTypes.Type(Message.AskParts.class),
     @JsonSubTypes.Type(Message.RollCall.class),
@@ -64,6 +67,16 @@ public sealed interface Message {
 
     /** Asks whether the receiver could take over from a server that these stores of the layout are failing. */
     record TryStores(List<Integer> stores) implements Message {}
+
+    /** Asks whether the receiver could take over from a sequencer that cannot reach this source. */
+    @Since(TrySource.FEATURE_LEVEL)
+    record TrySource(SourceName source) implements Message {
+        public static final int FEATURE_LEVEL = 6;
+    }
+
+    /** Asks the receiver to end that term, if it still reaches the source. The reply says whether it has. */
+    @Since(TrySource.FEATURE_LEVEL)
+    record TakeFollowed(String tableId, long epoch, SourceName source) implements Message {}
 
     /** Asks a sequencer for the hashes of new commits. The reply is {@link Hashes}. */
     record AskHashes(List<KeysRef> keySets) implements Message {}

@@ -68,6 +68,7 @@ public final class ModelSource {
     private final Map<String, Long> commitByLocation = new HashMap<>();
     private final Set<String> deleted = new HashSet<>();
     private final Map<Scheduler, Long> blindUntilNanos = new HashMap<>();
+    private final Set<Scheduler> refused = new HashSet<>();
     private final Map<Scheduler, Duration> lateAnswers = new HashMap<>();
     private final Map<Scheduler, Duration> stalls = new HashMap<>();
     private long looks;
@@ -151,6 +152,15 @@ public final class ModelSource {
     /** That process's looks reach the catalog only after this time. */
     public void blind(Scheduler process, Duration time) {
         blindUntilNanos.put(process, nanos.getAsLong() + time.toNanos());
+    }
+
+    /** That process's looks fail from now on. */
+    public void refuse(Scheduler process) {
+        refused.add(process);
+    }
+
+    boolean refuses(Scheduler process) {
+        return refused.contains(process);
     }
 
     Duration blindFor(Scheduler process) {

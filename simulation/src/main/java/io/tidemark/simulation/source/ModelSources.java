@@ -1,5 +1,6 @@
 package io.tidemark.simulation.source;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.source.Census;
@@ -40,6 +41,9 @@ public record ModelSources(ModelSource source, Scheduler process, Dice dice) imp
         process.sleep(dice.millis(1, 100));
         if (source.blindFor(process).isPositive()) {
             process.sleep(source.blindFor(process));
+        }
+        if (source.refuses(process)) {
+            throw ErrorCode.UNAVAILABLE.error("The catalog refuses the connection");
         }
         SourceHead head = source.look();
         process.sleep(dice.millis(1, 400));

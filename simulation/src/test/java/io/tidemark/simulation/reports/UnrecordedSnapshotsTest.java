@@ -18,6 +18,7 @@ import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.Count;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Schema;
@@ -446,6 +447,8 @@ class UnrecordedSnapshotsTest {
         Schema schema = Story.schema(List.of(), "id string", "leg long");
         turns = new Turns(Turns.StoreKind.AWS)
                 .with(settings)
+                // So the blind sequencer keeps the table.
+                .losing(Message.TrySource.class)
                 .adjusting(node -> node.following(
                         new ModelSources(source, node.scheduler(), turns.world().dice())));
         source = new ModelSource(schema, turns.objects(), turns.world()::nanos);

@@ -517,6 +517,8 @@ public final class Server implements AutoCloseable {
                                 forward.caller());
             case Message.ToPanelist question -> host.panel().answer(question);
             case Message.TryStores question -> stepDown.canUse(question.stores());
+            case Message.TrySource question -> SourceHandOver.reaches(host, question.source());
+            case Message.TakeFollowed offer -> SourceHandOver.take(host, tables, offer);
             case Message.Ping ping ->
                 tables.alreadyHosted(ping.tableId()).takeovers().vouch().orElseThrow(TakeoverPolicy::notLeading);
             case Message.AskEnd ask ->

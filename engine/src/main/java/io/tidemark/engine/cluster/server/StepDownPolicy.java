@@ -1,9 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.Scheduler;
-import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.rpc.Message;
-import io.tidemark.engine.rpc.ServerDirectory;
 import io.tidemark.store.health.StoreHealth;
 import io.tidemark.store.health.StoreTrouble;
 import io.tidemark.timeline.state.Leader;
@@ -158,16 +156,7 @@ final class StepDownPolicy {
     }
 
     private Optional<String> findFitter(List<StoreTrouble> troubles) {
-        Message question = new Message.TryStores(storesOf(troubles));
-        // The directory may be in the very store that fails.
-        List<String> live = host.placement().membership().liveServers();
-        List<String> others = (live.size() > 1
-                        ? live
-                        : new ServerDirectory(host.node().store()).urls())
-                .stream().filter(url -> !url.equals(host.url())).toList();
-        return scheduler.map(others, others.size(), url -> Optional.of(url).filter(_ -> agrees(url, question))).stream()
-                .flatMap(Optional::stream)
-                .findFirst();
+        return host.firstThatAgrees(host.otherServers(), new Message.TryStores(storesOf(troubles)), CALL_TIMEOUT);
     }
 
     /** The other server may not have these tables open, and would not notice that nobody sequences them. */
@@ -178,18 +167,10 @@ final class StepDownPolicy {
                 if (leader.asleep()
                         ? table.wakeRequest().pending()
                         : leader.url().equals(host.url())) {
-                    scheduler.fork(
-                            () -> agrees(url, new Message.Wake(table.known().id())));
+                    scheduler.fork(() ->
+                            host.agrees(url, new Message.Wake(table.known().id()), CALL_TIMEOUT));
                 }
             }
-        }
-    }
-
-    private boolean agrees(String url, Message message) {
-        try {
-            return message.send(host.node().transport(), url, CALL_TIMEOUT, Boolean.class);
-        } catch (TidemarkException away) {
-            return false;
         }
     }
 }

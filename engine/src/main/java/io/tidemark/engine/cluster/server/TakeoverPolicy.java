@@ -77,6 +77,7 @@ final class TakeoverPolicy {
     private volatile CompletableFuture<Boolean> nextTerm = new CompletableFuture<>();
     private volatile long ownEpoch = -1;
     private volatile long deposedEpoch = -1;
+    private volatile long relievedEpoch = -1;
     private long watchedEpoch = -1;
     private long heardNanos;
     private volatile long repliedNanos;
@@ -142,8 +143,14 @@ final class TakeoverPolicy {
         deposedEpoch = leader.epoch();
     }
 
+    /** The next {@link #watch} takes the table from the sequencer of this term, which has asked for that. */
+    void relieve(long epoch) {
+        relievedEpoch = epoch;
+    }
+
     private boolean isDeposed(TableState state) {
-        return state.leader().epoch() == deposedEpoch && !MigrationGate.admits(host, state);
+        return state.leader().epoch() == relievedEpoch
+                || (state.leader().epoch() == deposedEpoch && !MigrationGate.admits(host, state));
     }
 
     void resign() {
@@ -422,6 +429,7 @@ final class TakeoverPolicy {
                 host.entries(),
                 host.fileRoom(),
                 hasName,
+                new SourceHandOver(host, term, timeline),
                 reader);
         LOG.info("Sequencing table {} from instant {}", sequencer.state().name(), ownEpoch);
         if (!host.lifetime().alive()) {
