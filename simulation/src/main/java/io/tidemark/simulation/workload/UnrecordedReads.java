@@ -84,7 +84,7 @@ final class UnrecordedReads {
                 .ifPresent(client::through);
         read(() -> {
             source.expireAllBut(dice.among(1, 1, 2));
-            client.process().sleep(dice.millis(0, 6000));
+            client.process().sleep(Duration.ofSeconds(dice.among(0, 4, 10, 10)));
         });
     }
 
