@@ -74,7 +74,9 @@ final class CustomerCommand implements Callable<Integer> {
     @Option(names = "--covered", description = "Build covering indexes, and ask only for their columns.")
     boolean covered;
 
-    @Option(names = "--no-worker", description = "Kill all workers for the time of the lookups.")
+    @Option(
+            names = "--no-worker",
+            description = "Kill all workers for the time of the lookups, and go on for a minute after their return.")
     boolean noWorker;
 
     @Option(names = "--way", split = ",", description = "follow or import. Default: both.")

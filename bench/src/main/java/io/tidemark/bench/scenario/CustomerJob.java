@@ -45,6 +45,8 @@ public final class CustomerJob implements AutoCloseable {
     private static final Duration LONGEST_CATCH_UP = Duration.ofSeconds(10);
 
     private static final int PARALLEL_LISTINGS = 8;
+    private static final Duration PART_OF_A_RECOVERY = Duration.ofSeconds(15);
+    private static final int PARTS_OF_A_RECOVERY = 4;
     private static final int COLD_LOOKUPS = 10;
     private static final int KEYS_PER_SECOND = 10;
     private static final int POSTCODES_PER_SECOND = 1;
@@ -80,7 +82,7 @@ public final class CustomerJob implements AutoCloseable {
 
     /**
      * @param covered the indexes include the columns that lookups ask for
-     * @param withNoWorker all are killed when the indexes are ready, and come back when the lookups end
+     * @param withNoWorker all are killed when the indexes are ready, and come back a minute before the lookups end
      * @param rate scales the lookups of a second
      */
     public record Reads(boolean covered, boolean withNoWorker, double rate) {}
@@ -265,9 +267,16 @@ public final class CustomerJob implements AutoCloseable {
             rig.faults().kill(away);
         }
         CompletableFuture<Boolean> enough = new CompletableFuture<>();
-        CompletableFuture<List<Asked>> asking =
-                scheduler.fork(() -> scheduler.map(both, both.size(), kind -> ask(trial, kind, enough)));
+        Lookups ofKeys = trial.lookups(both.getFirst());
+        CompletableFuture<List<Asked>> asking = scheduler.fork(() -> scheduler.map(
+                both,
+                both.size(),
+                kind -> ask(trial, kind, kind == both.getFirst() ? ofKeys : trial.lookups(kind), enough)));
         Window whenReady = trial.idle(times.lookups());
+        if (!away.isEmpty()) {
+            rig.faults().restart(away);
+            showRecovery(trial, ofKeys, whenReady);
+        }
         enough.complete(true);
         stopWriters();
         rig.console().say("The writers have stopped");
@@ -284,9 +293,6 @@ public final class CustomerJob implements AutoCloseable {
                 CommitLatency.within(ingest, List.of(whenReady)));
         show(Result.describe(commits) + "; the longest "
                 + Math.round(commits.duringJobMs().write().max()) + " ms");
-        if (!away.isEmpty()) {
-            rig.faults().restart(away);
-        }
         Judge.Verdict answers = judgeAnswers(trial);
         show(Result.describe(answers, List.of()));
         List<JsonNode> verified = verify ? both.stream().map(trial::verify).toList() : List.of();
@@ -319,6 +325,23 @@ public final class CustomerJob implements AutoCloseable {
 
     private void show(String line) {
         rig.console().say("%s", line);
+    }
+
+    /** The ingest and the lookups go on. */
+    private void showRecovery(Trial trial, Lookups ofKeys, Window withNoWorker) {
+        for (int part = 0; part <= PARTS_OF_A_RECOVERY; part++) {
+            Window window = part == 0 ? withNoWorker : trial.idle(PART_OF_A_RECOVERY);
+            Latency keys = ofKeys.latencies().within(window);
+            show(String.format(
+                    Locale.ROOT,
+                    "workers  back for %d s: %s unsettled keys, %s files of debt; %d keys until then, p50 %.0f ms and p99 %.0f ms",
+                    part * PART_OF_A_RECOVERY.toSeconds(),
+                    trial.get("").path("unsettled_keys"),
+                    trial.get("/indexes/" + both.getFirst().indexName()).path("debt_files"),
+                    keys.count(),
+                    keys.p50(),
+                    keys.p99()));
+        }
     }
 
     private Judge.Verdict judgeAnswers(Trial trial) {
@@ -425,8 +448,7 @@ public final class CustomerJob implements AutoCloseable {
         }
     }
 
-    private Asked ask(Trial trial, IndexKind kind, CompletableFuture<?> enough) {
-        Lookups lookups = trial.lookups(kind);
+    private Asked ask(Trial trial, IndexKind kind, Lookups lookups, CompletableFuture<?> enough) {
         long start = System.nanoTime();
         askOnce(trial, lookups, kind);
         double firstMs = Window.since(start).seconds() * 1000;
