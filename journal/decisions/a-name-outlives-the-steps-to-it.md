@@ -51,4 +51,4 @@ The same goes for an Iceberg writer that leaves out `file_sequence_number`, and 
 
 ## Tests
 
-`UnrecordedSnapshotsTest.oneWhosePastExpires…`, `StoredNamesTest` and the script `following/95`. The mutations are `name-without-past`, `name-order`, `name-other-ids` and `name-file-back`. Random runs now also expire the past of a snapshot that was just read.
+`UnrecordedSnapshotsTest.oneWhosePastExpires…`, `StoredNamesTest` and the script `following/95`. The mutations are `name-without-past`, `name-order`, `name-other-ids` and `name-file-back`. Random runs now also expire the past of a snapshot that was just read, but only 4 of 300 seeds then read a renumbered instant. So one of the scripted tests does that after 150 random series of commits.
