@@ -116,7 +116,7 @@ class ArchitectureTest {
         takers.removeAll(productClassesWith(
                 type -> type.getCodeUnitAccessesFromSelf().stream().anyMatch(ArchitectureTest::needsTheWholeNode)));
 
-        assertThat(takers).as("those that only hand it to others").containsOnly("Host", "Task", "StorageTask");
+        assertThat(takers).as("those that only hand it to others").containsOnly("Task", "StorageTask");
     }
 
     private static boolean needsTheWholeNode(JavaCodeUnitAccess<?> call) {
