@@ -31,7 +31,7 @@ Someone who had changed none of them compared each with its original, by reading
 | `caveats/90` | A server must refuse to start beside the old one, which is then upgraded. | The old case can no longer be set up, and the last check is the same. |
 | `stores/91` | It waits for level 6 before it takes the data store away. | Narrower: it says nothing of an outage during the migration. |
 | `journey/82`, `92` | Their first step could fail with any error. | **Tightened:** only with the refusal that is meant. |
-| `following/90` | It also removes the delete log, where a position delete now lies. | Not yet compared by anyone else |
+| `following/90` | It also removes the delete log, where a position delete now lies. | As strict |
 
 The other changed scripts got only the line `# Fixed.`.
 
@@ -57,3 +57,11 @@ These name the log's objects. `rig/log.py` now knows those names, and loses a sl
 
 Each of these was run once and passed, apart from `log/71`, which is an assumption and still shows. Their controls were not run.
 `stress/02`, `log/06`, `log/10` and `services/08` passed unchanged.
+
+## Before 0.6.0
+
+Someone else compared this port with its original, by reading.
+
+| Script | What changed | Verdict |
+| --- | --- | --- |
+| `outside/02` | An import now lists its folder once, and asks for the second page by a name and not by a token, so the original never met its fault. The port spoils each later page in an import of its own, and uses our rig. | Stricter: an import with no fault must also succeed. It passed, and so did its control. |
