@@ -3,6 +3,8 @@
 With --control that commit has 500 files.
 """
 
+# Fixed.
+
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
