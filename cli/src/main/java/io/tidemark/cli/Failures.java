@@ -71,7 +71,10 @@ record Failures(Terminal terminal, boolean json)
         String hint = switch (failure.code()) {
             case NOT_FOUND -> "'tidemark table list' and 'tidemark index list TABLE' show what there is.";
             case NOT_READY ->
-                "'tidemark index status TABLE INDEX --wait' follows a build. Drop a failed index to build it again.";
+                // A table that cannot follow its source has the same code.
+                String.valueOf(failure.getMessage()).contains(" index '")
+                        ? "'tidemark index status TABLE INDEX --wait' follows a build. Drop a failed index to build it again."
+                        : "";
             case UNAUTHORIZED ->
                 "Pass the token with --token-file or TIDEMARK_TOKEN, and a private certificate with --ca-cert.";
             case UNAVAILABLE ->

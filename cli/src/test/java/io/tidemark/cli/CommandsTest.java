@@ -272,6 +272,15 @@ class CommandsTest {
 
         shell.ok("follow followed --delta " + source + " --index id");
         assertThat(shell.rows("lookup followed id 1 --columns id")).containsExactly("1");
+
+        Path next = Files.writeString(folder.resolve("next.json"), """
+                {"protocol":{"minReaderVersion":3,"minWriterVersion":7,"readerFeatures":["unheard"],"writerFeatures":["unheard"]}}
+                """);
+        Files.move(next, source.resolve("_delta_log/00000000000000000001.json"));
+        assertThat(shell.run("lookup followed id 1", "").err())
+                .contains("unheard")
+                .doesNotContain("a build");
+        shell.ok("table drop followed --yes");
     }
 
     @Test

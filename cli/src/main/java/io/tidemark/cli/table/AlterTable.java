@@ -32,7 +32,7 @@ final class AlterTable extends TableBoundCommand {
         @Option(
                 names = "--source",
                 paramLabel = "NAMESPACE.NAME",
-                description = "The new name of the Iceberg table that it follows.")
+                description = "The new name of the Iceberg table that it follows, without its catalog.")
         private @Nullable String source;
     }
 
