@@ -22,6 +22,7 @@ import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -87,6 +88,29 @@ class RunPatchTest {
                 assertThat(written.stream().mapToLong(Shard::entries).sum()).isLessThan((long) FILES * rows);
             }
         }
+    }
+
+    @Test
+    void filesKeepTheirOrdinalsThoughOneBetweenThemHasExpired() {
+        IndexSpec index = new IndexSpec(1, Layout.HASH, columns);
+        List<ParquetSource> files = Stream.generate(() -> file("", 20)).limit(3).toList();
+        Run piece = new Run(
+                new long[] {0, 1, 2},
+                new int[] {20, 20, 20},
+                new RunWriter(store, scheduler, parquet).index(index, files, RunUse.PIECE, scheduler::uniqueName));
+        List<Run> pieces = List.of(piece);
+        Run run = Run.merged(
+                pieces, merge(Layout.HASH, MergePlan.ranges(pieces, List.of())).get(0));
+        RunPatch patch = new RunPatch(run, List.of(run.shards().get(0).slice().location()));
+
+        List<Shard> written = new GapWriter(store, scheduler, index, patch.gaps(), new RowMask())
+                .write(parquet, List.of(files.get(0), files.get(2)), new long[] {0, 40}, scheduler::uniqueName);
+
+        List<Shard> shards = patch.shards(merge(Layout.HASH, patch.clips()), merge(Layout.HASH, patch.fills(written)));
+        assertThat(entries(Layout.HASH, new Run(run.fileIds(), run.fileRows(), shards)))
+                .containsExactlyElementsOf(entries(Layout.HASH, run).stream()
+                        .filter(entry -> !entry.contains("=1:"))
+                        .toList());
     }
 
     private List<Cut> hashCuts(int rows) {

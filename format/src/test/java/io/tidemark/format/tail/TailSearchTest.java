@@ -12,6 +12,7 @@ import io.tidemark.core.NoRoomException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.sort.Strides;
@@ -231,6 +232,22 @@ class TailSearchTest {
         TailIndex tail = loader.load(List.of(new PartKeys(1, 0, put("big", builder))));
         TailEntry again = tail.first(KeyHash.of(new byte[] {0, 0, 0, 5}), new WriteOrder(1, 0, 5), WriteOrder.endOf(1));
         assertThat(again.position()).isEqualTo(TailSegment.MAX_KEYS + 5);
+    }
+
+    @Test
+    void aDigestedKeySetGivesTheHashAndDigestOfTheKeyThatItLacks() {
+        byte[] key = "erased".getBytes(UTF_8);
+        KeySetBuilder builder = new KeySetBuilder(true);
+        builder.add(key, 0, key.length);
+        List<Object> found = new ArrayList<>();
+
+        keySets.forEachDigest(
+                new KeysRef(put("digested", builder).slice(), 1, true),
+                0,
+                1,
+                (position, hash, digest) -> found.addAll(List.of(hash, digest)));
+
+        assertThat(found).containsExactly(KeyHash.of(key), KeyDigest.of(key, 0, key.length));
     }
 
     @Test

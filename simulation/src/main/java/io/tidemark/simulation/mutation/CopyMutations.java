@@ -27,15 +27,16 @@ final class CopyMutations {
                     "Ask only the witness",
                     new Edit("NumberedReader", "log.copies().has(slot)", "false")),
             new Mutation(
-                    "copies-stay",
-                    "Only a trim deletes a slot's copy",
-                    "Delete copies with the witness's entries",
-                    new Edit(
-                            "Witness",
-                            "store.delete(entries(",
-                            "store.delete(store.list(folder + COPIES, 9999).stream()"
-                                    + ".filter(copy -> copy.size() > EMPTY.length).map(ObjectInfo::location)"
-                                    + ".filter(copy -> LogNames.number(copy) <= number).toList()); store.delete(entries(")),
+                            "copies-stay",
+                            "Only a trim deletes a slot's copy",
+                            "Delete copies with the witness's entries",
+                            new Edit(
+                                    "Witness",
+                                    "store.delete(entries(",
+                                    "store.delete(store.list(folder + COPIES, 9999).stream()"
+                                            + ".filter(copy -> copy.size() > EMPTY.length).map(ObjectInfo::location)"
+                                            + ".filter(copy -> LogNames.number(copy) <= number).toList()); store.delete(entries("))
+                    .shownBy("PanelTest#aReadThatIsPausedBeforeItsLook*"),
             new Mutation(
                     "copy-read",
                     "A copy stands in for a slot that is on its way",

@@ -18,11 +18,12 @@ final class DeletionMutations {
                     new Edit("Compacted", "Deletion.holds(state, id)", "false"),
                     new Edit("Compaction", "!Deletion.holds(term.state(), inputs.getFirst().id())", "true")),
             new Mutation(
-                    "deletion-carried",
-                    "A compaction carries over each deletion that came while it ran",
-                    "Don't check",
-                    new Edit("Compacted", "VectorRef.deletedAt(input) > known", "false"),
-                    new Edit("Compaction", "lastDeletionIn(term.state(), ids) < job.pin()", "true")),
+                            "deletion-carried",
+                            "A compaction carries over each deletion that came while it ran",
+                            "Don't check",
+                            new Edit("Compacted", "VectorRef.deletedAt(input) > known", "false"),
+                            new Edit("Compaction", "lastDeletionIn(term.state(), ids) < job.pin()", "true"))
+                    .shownBy("DeletionTest#aCompactionThatBeganEarlier*"),
             new Mutation(
                     "deletion-instant",
                     "A deletion takes the instant that its vectors hold",

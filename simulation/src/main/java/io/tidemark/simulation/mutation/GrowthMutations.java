@@ -50,13 +50,14 @@ final class GrowthMutations {
                     "Read only the latest files",
                     new Edit("RunRepair", "state.retains(file.id())", "!file.removed()")),
             new Mutation(
-                    "repair-ordinals",
-                    "Repaired entries keep their ordinals, whatever has expired",
-                    "Number each task's rows from its first file on",
-                    new Edit(
-                            "GapWriter",
-                            "ordinal = starts[file];",
-                            "starts[file] = file == 0 ? starts[0] : ordinal; ordinal = starts[file];")),
+                            "repair-ordinals",
+                            "Repaired entries keep their ordinals, whatever has expired",
+                            "Number each task's rows from its first file on",
+                            new Edit(
+                                    "GapWriter",
+                                    "ordinal = starts[file];",
+                                    "starts[file] = file == 0 ? starts[0] : ordinal; ordinal = starts[file];"))
+                    .shownBy("RunPatchTest#filesKeepTheirOrdinals*"),
             new Mutation(
                     "merge-dropped",
                     "A resumed merge leaves out the files that its first ranges did",

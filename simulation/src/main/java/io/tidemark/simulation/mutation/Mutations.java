@@ -290,10 +290,11 @@ final class Mutations {
                     "Name a receipt by its range alone",
                     new Edit("MergeReceipts", "prefix + merge + ", "prefix + ")),
             new Mutation(
-                    "confirmed-damage",
-                    "A build fails on a data file only if the sequencer cannot read it either",
-                    "Take the workers' word",
-                    UNCONFIRMED_DAMAGE));
+                            "confirmed-damage",
+                            "A build fails on a data file only if the sequencer cannot read it either",
+                            "Take the workers' word",
+                            UNCONFIRMED_DAMAGE)
+                    .shownBy("OddWorkersTest#aBuildWaitsForAWorker*"));
 
     static final List<Mutation> ALL = Stream.of(
                     TIMELINE,

@@ -105,6 +105,23 @@ class ErasedEntriesTest {
         });
     }
 
+    /** A small run is not repaired. Its files become debt, and get all their entries. */
+    @Test
+    void thoseThatAnIndexGetsAnewGoAgain() {
+        withImport(KEEPING_IMPORTS, 1 << 20, story -> {
+            story.delete(0, 50, 100);
+            story.client.process().sleep(PERIOD);
+            String shard = shards(story).getFirst().slice().location();
+            story.cluster.oracle().sabotage(shard);
+
+            story.client.execute(new ReportDamagedRun(story.state().index("tag").id(), shard));
+            story.client.process().sleep(PERIOD);
+
+            assertThat(entries(story)).isEqualTo(ROWS - 3);
+            story.client.verify("tag");
+        });
+    }
+
     private static void withImport(Retention retention, int taskRows, Consumer<Story> script) {
         Settings settings = Settings.DEFAULT.with(Map.of("task_rows", "" + taskRows, "upkeep_millis", "20000"));
         Story.tell(1, Story.TAGGED, retention, settings, story -> {
