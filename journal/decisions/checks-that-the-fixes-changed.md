@@ -113,3 +113,6 @@ This covers the changed and removed lines of tests, judges and mutations up to 9
 | ab3c6bb10: an event with no `ignored` counts as one with 0 | As strict on what events say: a missing field still differs from any other number, and a new case shows it. The only difference that passes is between no field and 0, which two releases must have. |
 | 8e48f5078: a refusal of `latest_by` for the feature level is excused only until the nodes have had 10 calm seconds | Stricter. While faults follow each other closely the excuse lasts, though the client has by then seen a table at level 6. |
 | b0e7c8ed7: `bin/test-release` tries the wheel with [a program of its own](../bugs/the-release-check-ran-an-example-that-had-changed.md) | As strict, since it is the program that ran before, and `python/run test` runs the manual's examples on a wheel. But both forms ignored the program's exit status, and `[2]` matched only the printed page. The check now also needs a clean exit and the lookup's row. |
+| 47958130d: `UnrecordedReads.isGone` [excuses less](a-name-outlives-the-steps-to-it.md) | Stricter. Each new excuse implies the old one, and the order of the rows and the first token are new demands. An allowance is left for a Delta table that has deleted the versions between any two with several new files. |
+| The port of `outside/02` spoils each later page of a listing, in an import of its own | Stricter. The replies and the verdict are the same, and an import with no fault must succeed. |
+| The known bug `following/90` also loses the delete log | Confirmed. Those deletes now lie there, and the assertion and the control are unchanged. |
