@@ -30,6 +30,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,22 +109,29 @@ public final class ModelSource {
     }
 
     /**
-     * Whether it no longer tells in which order some files came between two snapshots. Iceberg's entries have the numbers of their commits. In
-     * Delta only the versions themselves tell, and several files may have come between two whose way it has deleted.
+     * Whether it no longer tells in which order some files came, up to a snapshot. Iceberg's entries have the numbers of their commits. In
+     * Delta only the versions tell, so it is lost if several files came between two that were followed, and all versions between are deleted.
+     *
+     * @param followed the ids of the snapshots that a table has, in turn
      */
-    public boolean hasLostOrderOfFiles(long fromId, long toId) {
-        List<Long> line = history().subList(history().indexOf(fromId), history().lastIndexOf(toId) + 1);
-        for (int from = 0; delta && from < line.size(); from++) {
-            for (int to = from + 2; to < line.size() && !serves(line.get(to - 1)); to++) {
-                if (Difference.minus(filesOf(line.get(to)), filesOf(line.get(from)), SourceFile::key).stream()
-                                .filter(SourceFile::holdsRows)
-                                .count()
-                        > 1) {
-                    return true;
-                }
-            }
-        }
-        return false;
+    public boolean hasLostOrderOfFiles(List<Long> followed, long lastId) {
+        return delta
+                && followed.stream()
+                        .filter(id -> id <= lastId)
+                        .gather(Gatherers.windowSliding(2))
+                        .anyMatch(pair -> {
+                            List<Long> between = history().stream()
+                                    .filter(id -> pair.getFirst() < id && id < pair.getLast())
+                                    .toList();
+                            List<SourceFile> added = Difference.minus(
+                                    filesOf(pair.getLast()), filesOf(pair.getFirst()), SourceFile::key);
+                            return !between.isEmpty()
+                                    && between.stream().noneMatch(this::serves)
+                                    && added.stream()
+                                                    .filter(SourceFile::holdsRows)
+                                                    .count()
+                                            > 1;
+                        });
     }
 
     public boolean hasRolledBack(long snapshotId) {

@@ -34,6 +34,7 @@ import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Naming;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -260,7 +261,7 @@ class UnrecordedSnapshotsTest {
             Dice dice = turns.world().dice();
             int renumbered = 0;
             for (int round = 0; round < 50; round++) {
-                long before = source.history().getLast();
+                long before = state().snapshots().lastKey();
                 for (int commit = dice.between(1, 5); commit > 0; commit--) {
                     nextIds = List.of(round + "." + commit, round + "." + commit + "'");
                     writer.step();
@@ -287,7 +288,10 @@ class UnrecordedSnapshotsTest {
         });
         source.expireAllBut(dice.between(1, 2));
         awaitFollower();
-        if (!answered || source.hasLostOrderOfFiles(before, snapshot)) {
+        List<Long> followed = state().snapshots().tailMap(before).values().stream()
+                .map(Snapshot::id)
+                .toList();
+        if (!answered || source.hasLostOrderOfFiles(followed, snapshot)) {
             return false;
         }
         Reply whole = replies.getFirst();
