@@ -1,0 +1,39 @@
+# An upgrader and a newcomer
+
+Someone who had written none of the code tried release 0.6.0 as its users will, on real processes. All of them shared three cores, so no time here says anything about a promise. The checkers were throwaway scripts, and are not in the repository.
+
+## What did not hold
+
+| Find | Now |
+| --- | --- |
+| After an upgrade on S3, [a followed table stayed at level 5](../bugs/a-followed-table-on-s3-stayed-at-level-5.md) for good. | Fixed, `operator/97` |
+| [A comment could change the text of a filter](../bugs/a-comment-changed-the-text-of-a-filter.md) in `tidemark query`, which gave a wrong answer. Columns such as `day` were refused. | Fixed |
+| After an upgrade, a sound Delta table [was said to have differed](../bugs/an-upgrade-said-that-a-table-had-differed.md). | Fixed |
+| [A backup below a file](../bugs/a-backup-below-a-file-was-repeated.md) was tried for 30 s. | Fixed |
+| [A stuck follower got advice on builds](../bugs/a-stuck-follower-got-advice-on-builds.md). | Fixed |
+| The timeline does not count ignored updates. A read's `columns` cannot name a map's value. PyIceberg cannot read a source's equality deletes. | The manual says so. |
+
+These are left. Each is a clear error, and loses nothing:
+
+- `--order-by` cannot name a column whose name ends in ` desc`, unless a direction follows it.
+- A filter needs double quotes around a struct that is named like a unit of time, as in `"day".start`, and its error does not say so.
+- `x < 1.5` is refused for a column of integers, and so is a bound beyond the column's type.
+- Excel's first line `sep=;` is refused as an unknown column, and UTF-16 needs `--charset` even with a byte-order mark.
+
+## What held
+
+| Area | Tried | Commit |
+| --- | --- | --- |
+| Programs of 0.5.0 | About 70 commands and HTTP calls from its manual, and its Java example. They ran with the old command on old and new servers, and with the new command. The outputs differed only by new fields, and by the changelog's steps. No option or metric has gone. | faa75eaed |
+| A rolling upgrade on MinIO | Two servers and a worker went forward at level 5, back, and forward to level 6, under builds. 0.5.0's Java client wrote, its Python client read, and Iceberg Java and delta-rs changed the sources. 850 commits were each followed by a lookup, and 2,046 lookups were of earlier instants. None failed or was wrong. The old clients then used an index on words and a table with `latest_by`. `bin/test-upgrade --store s3` passed too. | 09cfb8302 |
+| Named instants | 26 times the sequencer was frozen, the source committed, a read named the snapshot, and the source expired its past. Then the servers went on or were killed. Both runs began with an upgrade, one on a folder and one on MinIO. 252 reads by instant and 252 by page token gave the same rows in the same order. 158 queries of Spark, with and without its connector, and 18 of PyIceberg were right. | After 47958130d |
+| Variants and maps | Spark's Iceberg and Delta tables with 1,600 random documents, odd keys, variants in structs, and deletes. 1,232 filters, and replies in JSON, Arrow and Parquet, which DuckDB also read. | faa75eaed |
+| Queries and erasure on MinIO | 240 random queries with orders, groups and pages against DuckDB, on an own, an imported and a followed table. After a purge, no version in the versioned store had an erased value. After the next backup, only the backup's old versions did. | de1da3dd6 |
+| `table alter --source` | A renamed source kept its indexes. Another table, a missing one and malformed names were refused. | de1da3dd6 |
+| Bad input | 144 filters in SQL against DuckDB, and about 140 wrong or oversized commands, requests and files, with byte-order marks, CRLF, semicolons and formulas. | 09cfb8302 |
+
+In the upgrade, the earlier versions of a busy Delta table were `unavailable` for up to 37 s while they were compared. Fresh reads of followed tables at level 5 waited up to 35 s around the restart of the only worker. A starting server had the same cores then, and the wait was not examined.
+
+## Left out
+
+Trino, Flink, and a browser. The status page's scripts were only searched for ways to put text in as markup, and have none. The README's and the recipes' commands were left to `ReadmeTest` and `RecipesTest`.
