@@ -10,7 +10,8 @@ import java.util.function.Function;
 
 /** Begins a read on a state as old as its lag allows, which by default is a fresh one. */
 final class LaggingRead {
-    private static final Set<ErrorCode> REFUSALS = Set.of(ErrorCode.NOT_READY, ErrorCode.NOT_FOUND, ErrorCode.INVALID);
+    private static final Set<ErrorCode> REFUSALS =
+            Set.of(ErrorCode.NOT_READY, ErrorCode.NOT_FOUND, ErrorCode.INVALID, ErrorCode.REFUSED);
 
     private LaggingRead() {}
 

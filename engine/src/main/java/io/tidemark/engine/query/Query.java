@@ -9,7 +9,7 @@ import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.schema.Schema;
+import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -53,9 +53,13 @@ public record Query(
         default void forSort(long bytes) {}
     }
 
-    /** @param options their {@code order} is ignored */
-    public static Answer rows(TableReader reader, ReadOptions options, Function<Schema, Query> query, Memory memory) {
-        return reader.read(options, read -> query.apply(read.state().schema()).answer(read, false, memory));
+    /**
+     * @param options their {@code order} is ignored
+     * @param query is given the state that is read, whose columns and indexes may differ from any that the caller has seen
+     */
+    public static Answer rows(
+            TableReader reader, ReadOptions options, Function<TableState, Query> query, Memory memory) {
+        return reader.read(options, read -> query.apply(read.state()).answer(read, false, memory));
     }
 
     /**
@@ -81,8 +85,9 @@ public record Query(
     }
 
     /** How many rows {@link #rows} would give. */
-    public static Count count(TableReader reader, ReadOptions options, Function<Schema, Query> query, Memory memory) {
-        return reader.count(options, read -> query.apply(read.state().schema()).answer(read, true, memory));
+    public static Count count(
+            TableReader reader, ReadOptions options, Function<TableState, Query> query, Memory memory) {
+        return reader.count(options, read -> query.apply(read.state()).answer(read, true, memory));
     }
 
     private Answer answer(PinnedRead read, boolean inAnyOrder, Memory memory) {

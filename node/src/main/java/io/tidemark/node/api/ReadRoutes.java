@@ -16,7 +16,6 @@ import io.tidemark.engine.query.Query;
 import io.tidemark.engine.verify.Verification;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.FieldPaths;
-import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
 import io.tidemark.format.text.MediaType;
@@ -150,11 +149,12 @@ record ReadRoutes(Server server, Scheduler scheduler, IndexUse use, TimeTravel t
                 throw ErrorCode.INVALID.error(
                         "Invalid lookup: contains gives its rows only in address order. Use a query to order them.");
             }
-            answer(exchange, request, target, options, reply, _ -> {}, schema -> {
-                Index index = target.justRead().index(Paths.index(exchange));
+            answer(exchange, request, target, options, reply, _ -> {}, state -> {
+                Index index = state.index(Paths.index(exchange));
                 exchange.setHeader(
                         "Tidemark-Terms", termsInHeader(index.spec().terms().values()));
-                return Queries.ofLookup(request, schema, index, () -> InputProperties.rulesOf(target.justRead()));
+                return Queries.ofLookup(
+                        request, state.schema(), index, () -> InputProperties.rulesOf(target.justRead()));
             });
             return;
         }
@@ -219,7 +219,7 @@ record ReadRoutes(Server server, Scheduler scheduler, IndexUse use, TimeTravel t
                 options,
                 reply,
                 stats -> use.noteQuery(target.justRead(), Objects.requireNonNull(stats.indexes())),
-                schema -> Queries.parse(request, schema, () -> InputProperties.rulesOf(target.justRead())));
+                state -> Queries.parse(request, state.schema(), () -> InputProperties.rulesOf(target.justRead())));
     }
 
     private static void answer(
@@ -229,11 +229,11 @@ record ReadRoutes(Server server, Scheduler scheduler, IndexUse use, TimeTravel t
             ReadOptions options,
             RowReply reply,
             Consumer<ReadStats> begun,
-            Function<Schema, Query> parser)
+            Function<TableState, Query> parser)
             throws IOException {
         List<String> sources = new ArrayList<>();
-        Function<Schema, Query> query = schema -> {
-            Query parsed = parser.apply(schema);
+        Function<TableState, Query> query = state -> {
+            Query parsed = parser.apply(state);
             parsed.sources().forEach(column -> sources.add(FieldPaths.nameOfReadable(column)));
             return parsed;
         };

@@ -159,12 +159,12 @@ public record ModelQuery(
                         ? options
                         : options.withColumns(
                                 columns.stream().map(ModelTerm::text).toList()),
-                this::query,
+                state -> query(state.schema()),
                 Query.Memory.UNCOUNTED);
     }
 
     public Count count(TableReader reader, ReadOptions options) {
-        return Query.count(reader, options, this::query, Query.Memory.UNCOUNTED);
+        return Query.count(reader, options, state -> query(state.schema()), Query.Memory.UNCOUNTED);
     }
 
     private Query query(Schema schema) {

@@ -11,7 +11,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.Count;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.plan.Filter;
+import io.tidemark.engine.query.Query;
+import io.tidemark.format.run.IndexTerms;
+import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Machine;
@@ -125,6 +130,33 @@ class DefaultReadsTest {
             story.client.through(story.cluster.sequencer());
             story.write(row(1, "new"));
             assertThat(tagsOn(story, follower, lagging)).containsExactly("new");
+        });
+    }
+
+    @Test
+    void aQueryThatAllowsALagFindsAnIndexThatHasBecomeReadyMeanwhile() {
+        tell(2, story -> {
+            Machine follower = followerIn(story);
+            tagsOn(story, follower, ReadOptions.LATEST);
+            story.client.through(story.cluster.sequencer());
+            cut(story, follower.name(), Call.STORE);
+            story.cluster.machines().forEach(node -> cut(story, node.name(), follower.name()));
+            story.build(Layout.SORTED, "tag");
+            Filter old = new Filter.Comparison(
+                    IndexTerms.parse(story.state().schema(), List.of("tag"), "filter by"), Condition.equalTo("old"));
+            story.cluster.faults().heal();
+
+            Count count = story.client
+                    .through(follower)
+                    .ask(
+                            "query",
+                            (server, _) -> Query.count(
+                                    server.reader(Cluster.TABLE),
+                                    ReadOptions.LATEST.withMaxLag(FOR_GOOD),
+                                    _ -> new Query(old, List.of(), null, false),
+                                    Query.Memory.UNCOUNTED));
+
+            assertThat(count.count()).isOne();
         });
     }
 
