@@ -3,9 +3,14 @@ package io.tidemark.simulation.reports;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.command.ReadPin;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.model.Write;
+import io.tidemark.simulation.source.ModelSource;
+import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.timeline.state.Retention;
@@ -20,6 +25,59 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CutOffSequencerTest {
     private static final int TURNS = 14;
+
+    /** It sleeps through a commit and a restore of the source, so it agrees with the source, and the log does not. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aDeposedFollowerDoesNotSayThatTheTableHasCaughtUp(long seed) {
+        Story.tell(
+                seed, Story.schema(List.of(), "id string", "leg long"), Retention.DEFAULT, Settings.DEFAULT, story -> {
+                    ModelSource source = story.cluster.source();
+                    SourceWriter writer = new SourceWriter(
+                            source, story.cluster.world(), () -> List.<Object[]>of(Story.row("a", 1L)));
+                    story.cluster.oracle().follow(source);
+                    writer.appendForNow();
+                    story.client.execute(new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID));
+                    story.cluster
+                            .servers()
+                            .forEach(server -> story.client.through(server).table());
+                    // A record of its own would tell it too, and the first ones are over by then.
+                    story.client.process().sleep(Duration.ofSeconds(10));
+                    Machine old = story.cluster.sequencer();
+                    story.cluster.machines().stream()
+                            .map(Machine::name)
+                            .filter(other -> !other.equals(old.name()))
+                            .forEach(other -> {
+                                story.cluster.faults().cut(old.name(), other, Duration.ofMinutes(1));
+                                story.cluster.faults().cut(other, old.name(), Duration.ofMinutes(1));
+                            });
+                    story.client.process().sleep(Duration.ofMillis(100));
+                    old.process().pause();
+                    Runnable restore = writer.backUp();
+                    writer.appendForNow();
+                    story.await(
+                            "a successor that has the commit",
+                            () -> story.state().files().live().rows() == 2);
+                    Machine successor = story.cluster.sequencer();
+                    source.blind(successor.process(), Duration.ofSeconds(8));
+                    story.client.process().sleep(Duration.ofSeconds(1));
+                    restore.run();
+
+                    story.cluster.world().after(Duration.ofMillis(2000), story.cluster.faults()::heal);
+                    old.process().resume();
+
+                    story.await(
+                            "a read",
+                            () -> Client.succeeds(() -> story.client
+                                    .through(old)
+                                    .ask("catch up", (server, _) -> {
+                                        server.source(Cluster.TABLE).catchUp();
+                                        return true;
+                                    })));
+
+                    assertThat(story.state().files().live().rows()).isOne();
+                });
+    }
 
     @Test
     void noTurnOfTwoServersThatCannotReachEachOtherLastsOverEightSeconds() {
