@@ -98,10 +98,11 @@ final class SettlingMutations {
                     "Go by those that were listed",
                     new Edit("ProbedRun", "run, frequent(),", "run, new long[0],")),
             new Mutation(
-                    "untouched-late",
-                    "A count reads the keys of a file that the last round did not settle",
-                    "Probe only the newer commits for it too",
-                    new Edit("UntouchedRows", "log.settledThrough(file) >= log.through()", "true")),
+                            "untouched-late",
+                            "A count reads the keys of a file that the last round did not settle",
+                            "Probe only the newer commits for it too",
+                            new Edit("UntouchedRows", "log.settledThrough(file) >= log.through()", "true"))
+                    .shownBy("UnreadableObjectTest#aCountDoesNotTake*"),
             new Mutation(
                     "hot-key",
                     "A worker skips a hot key's old rows only for a write that a recorded round has settled",

@@ -12,13 +12,16 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.Repair;
+import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.Count;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.cluster.Oddity;
 import io.tidemark.simulation.model.Cargo;
+import io.tidemark.simulation.model.Question;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.timeline.state.Retention;
 import java.io.IOException;
@@ -122,6 +125,39 @@ class UnreadableObjectTest {
             story.client.process().sleep(Duration.ofMinutes(5));
 
             assertThat(reads[0]).isZero();
+        });
+    }
+
+    @Test
+    void aCountDoesNotTakeAFileThatSettlingLeftBehindForSettled() {
+        Settings probing =
+                SETTINGS.with(Map.of("spread_pages", "1", "settle_rows_per_key", "1", "settle_millis", "86400000"));
+        Story.tell(1, Story.TAGGED, Retention.DEFAULT, probing, story -> {
+            story.write(IntStream.range(100, 200).mapToObj(id -> row(id, "a")).toArray(Object[][]::new));
+            story.build(Layout.SORTED, "tag");
+            story.build(Layout.HASH, "id");
+            Cargo late = story.client.writeFile(
+                    Story.TAGGED,
+                    IntStream.range(0, 50).mapToObj(id -> row(id, "a")).toList());
+            story.cluster
+                    .faults()
+                    .refuse(
+                            Story.workerReads(late.name()),
+                            _ -> new NoRoomException(ErrorCode.TOO_LARGE, "No room for " + late.name(), late.name()),
+                            FOR_GOOD);
+            story.client.execute(new Settle(story.commit(late), true));
+            story.client.execute(new Settle(story.delete(1, 100), true));
+            assertThat(story.state().tail().log().behind()).isNotEmpty();
+            story.cluster.faults().heal();
+            story.awaitIndexes();
+            // Of the other file, or all the keys of this one would be read anyway.
+            story.delete(101);
+
+            Count count = story.client.count(
+                    Question.of(Story.TAGGED, story.state().index("tag"), Condition.equalTo("a")), ReadOptions.LATEST);
+
+            assertThat(count.count()).isEqualTo(147);
+            assertThat(count.explain()).anyMatch(line -> line.startsWith("Workers probe"));
         });
     }
 
