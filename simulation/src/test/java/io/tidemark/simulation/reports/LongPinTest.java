@@ -34,7 +34,10 @@ class LongPinTest {
 
     @Test
     void itKeepsItsStateAndScratchAndNothingThatIsWrittenLater() {
-        tell((state, goesNoFurther) -> {
+        tell((_, goesNoFurther) -> {
+            // As a verification, which first waits for settling.
+            upsert();
+            TableState state = state();
             goesNoFurther.accept(state);
             String scratch = state.paths().workPrefix(state.instant()) + "scratch";
             turns.objects().put(scratch, new byte[1]);

@@ -202,6 +202,7 @@ class UnrecordedSnapshotsTest {
             source.expireAllBut(1);
             awaitFollower();
 
+            assertThat(state().snapshots()).containsKey(page.instant());
             assertThat(idsIn(read(sequencer, FRESH.withAfter(page.nextPage().orElseThrow()))))
                     .containsExactly("d", "e");
         });
