@@ -31,21 +31,13 @@ final class FollowMutations {
                             "A table rests with the mark of the look that it has followed",
                             "Take that of a new look",
                             new Edit("Follower", "last.mark()", "look().mark()"))
-                    .after(
-                            new Edit(
-                                    "RandomRun",
-                                    "followed = dice.chance(0.15);",
-                                    "followed = settings.openTables() == 1;"),
-                            new Edit(
-                                    "Follower",
-                                    "stopped = true;",
-                                    "stopped = true; term.scheduler().sleep(Duration.ofSeconds(4));"),
-                            new Edit("SourceReads", "ROUNDS_OF_REST = 3", "ROUNDS_OF_REST = 10")),
+                    .shownBy("IdleTablesTest#aCommitJustBefore*"),
             new Mutation(
-                    "follow-confirmed",
-                    "A sequencer that agrees with the source confirms that it still leads",
-                    "Answer without that",
-                    new Edit("Follower", "term.confirmedState();", "")),
+                            "follow-confirmed",
+                            "A sequencer that agrees with the source confirms that it still leads",
+                            "Answer without that",
+                            new Edit("Follower", "term.confirmedState();", ""))
+                    .shownBy("CutOffSequencerTest#aDeposedFollower*"),
             new Mutation(
                             "follow-late-record",
                             "Snapshots are recorded only at the instants that their deletes were stamped with",
