@@ -6,6 +6,7 @@ import io.tidemark.core.HighWater;
 import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.footer.Group;
 import io.tidemark.format.parquet.footer.Leaf;
+import io.tidemark.format.parquet.identity.SummedFile;
 import io.tidemark.format.parquet.page.Page;
 import io.tidemark.format.parquet.page.PageStream;
 import io.tidemark.format.parquet.page.Window;
@@ -128,6 +129,7 @@ final class GroupScan {
         return file.footer().groups().stream()
                 .flatMap(group -> leaves.stream().map(leaf -> group.chunks().get(leaf.index())))
                 .map(chunk -> new Slice(file.stored().location(), chunk.start(), chunk.length()))
+                .map(chunk -> SummedFile.asRead(file.stored(), chunk))
                 .toList();
     }
 
