@@ -23,7 +23,10 @@ import org.slf4j.LoggerFactory;
 final class CacheWarmer {
     private static final Logger LOG = LoggerFactory.getLogger(CacheWarmer.class);
     private static final Duration KEPT_FOR = Duration.ofMinutes(15);
-    private static final int PARALLEL_READS = 64;
+    private static final int MOST_PARALLEL_READS = 64;
+
+    /** A new index's directories, all asked for at once, would hold up the commits at a small store. */
+    private static final int TURNS_OF_A_LOAD = 16;
 
     /** Nobody waits for these, and commits do wait for the server. */
     private static final int PARALLEL_READS_UNASKED = 2;
@@ -62,7 +65,10 @@ final class CacheWarmer {
 
     /** Loads the directories of the runs that are new since the last call, but for the small ones. */
     void loadDirectories(TableState state) {
-        load(larger.directories(state, smallRunRows), PARALLEL_READS);
+        List<Directory> directories = larger.directories(state, smallRunRows);
+        load(
+                directories,
+                Math.clamp(directories.size() / TURNS_OF_A_LOAD, PARALLEL_READS_UNASKED, MOST_PARALLEL_READS));
     }
 
     /** Loads those of new large runs in the background, and then runs {@code afterwards} if there were any. */
