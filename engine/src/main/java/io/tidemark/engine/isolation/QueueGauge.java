@@ -58,6 +58,7 @@ final class QueueGauge {
     private List<Long> usual = List.of();
     private Use use;
     private double allowed;
+    private double standardError;
     private double slack;
     private double mostSlack;
     private boolean measuring;
@@ -146,7 +147,8 @@ final class QueueGauge {
         long now = scheduler.nanoTime();
         if (measured.stream().allMatch(ping -> ping.nanos.isDone())
                 || now - measured.getLast().startNanos > PATIENCE_OF_A_MEASURE.toNanos()) {
-            dueNanos = now + (usual.isEmpty() ? LIFE_OF_THE_FIRST_MEASURE : LIFE_OF_A_MEASURE).toNanos();
+            boolean first = usual.isEmpty();
+            dueNanos = now + (first ? LIFE_OF_THE_FIRST_MEASURE : LIFE_OF_A_MEASURE).toNanos();
             usual = measured.stream()
                     .map(ping -> ping.nanos.getNow(now - ping.startNanos))
                     .toList();
@@ -154,6 +156,10 @@ final class QueueGauge {
             measuring = false;
             double allowedBefore = allowed;
             setAllowed();
+            if (!first) {
+                // As far as chance explains their difference, two measures together are better than the later one.
+                allowed += Math.clamp((allowedBefore - allowed) / 2, -standardError, standardError);
+            }
             // The store is slower even without the workers, so they get back what they gave up for nothing.
             slack = allowed - allowedBefore > RISE_ALLOWED ? mostSlack : slack;
             mostSlack = slack;
@@ -167,7 +173,8 @@ final class QueueGauge {
             double squares = usual.stream()
                     .mapToDouble(nanos -> Math.pow(use.waiter.timeWith(nanos) - mean, 2))
                     .sum();
-            allowed = mean + Math.sqrt(squares) / usual.size() + RISE_ALLOWED;
+            standardError = Math.sqrt(squares) / usual.size();
+            allowed = mean + standardError + RISE_ALLOWED;
         }
     }
 }
