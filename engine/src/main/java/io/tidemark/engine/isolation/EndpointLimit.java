@@ -23,6 +23,14 @@ final class EndpointLimit {
     /** Only places in use have been shown to be harmless, so a calm spell must not let the next burst through. */
     private static final double MOST_PLACES_FOR_EACH_IN_USE = 1.5;
 
+    /**
+     * A quicker store is computing for nearly all of a request's time. Bursts then take all its cores and set the commits' p99, while
+     * most pings stay quick (journal/decisions/what-slow-commits-wait-for.md).
+     */
+    private static final double NANOS_OF_A_QUICK_STORE = 4e6;
+
+    private static final double PLACES_FOR_EACH_SLOT_AT_A_QUICK_STORE = 0.5;
+
     private static final double NANOS_OF_A_BURST = 0.3e9;
     private static final double MEMORY_OF_USE_NANOS = 20e9;
     private static final int TIMES_THE_LIMIT_IF_URGENT = 4;
@@ -73,8 +81,17 @@ final class EndpointLimit {
                     1,
                     Math.max(first, 1 + MOST_PLACES_FOR_EACH_IN_USE * mostInUse));
         }
-        byServer.put(server, new Steered(places, room));
+        byServer.put(server, new Steered(Math.min(places, mostPlacesIn(room)), room));
         applyLeast();
+    }
+
+    /** It rises steeply with the store's time, and so does not hold a distant one. */
+    private double mostPlacesIn(Room room) {
+        if (room.allowedNanos() == 0) {
+            return untimedPlaces;
+        }
+        double forTravel = Math.pow(room.allowedNanos() / NANOS_OF_A_QUICK_STORE, 2);
+        return Math.max(1, slots * Math.max(PLACES_FOR_EACH_SLOT_AT_A_QUICK_STORE, forTravel));
     }
 
     synchronized void forget(String server) {

@@ -142,6 +142,20 @@ class StoreQueuesTest {
     }
 
     @Test
+    void aQuickStoreGetsOneRequestForEachTwoSlotsThoughItsPingsShowNoQueue() {
+        other.cores = 1000;
+        commit(LAKE, new Writers(false, LAKE));
+        WorkerLimits limits = build(LAKE, 1);
+        watch(20);
+
+        assertThat(limits.least()).isEqualTo(SLOTS / 2);
+
+        other.travelMillis = 10;
+        watch(50);
+        assertThat(limits.least()).isGreaterThanOrEqualTo(4 * SLOTS);
+    }
+
+    @Test
     void writersThatNoServerKnowsOfWaitManyTimesAsLong() {
         commit(OWN);
         Seen idle = watch(30);
