@@ -49,8 +49,9 @@ final class FollowMutations {
                                     ": Math.max(draft.before.instant(), vectors.firstInstant - 1)"))
                     .after(
                             new Edit("Level5", "FIRST_LEAD = 1_000;", "FIRST_LEAD = 1;"),
-                            new Edit(
-                                    "Recorder", "state.header().level() >= SnapshotsFollowed.LEVEL_OF_TAILS", "false")),
+                            new Edit("RandomRun", "followed = dice.chance(0.15);", "followed = true;"),
+                            new Edit("RandomRun", "!needsNewestLevel && dice.chance(0.3)", "false"),
+                            new Edit("RandomRun", "!needsNewestLevel && dice.chance(0.2)", "!needsNewestLevel")),
             new Mutation(
                     "follow-standing-deletes",
                     "Deletes that came during a rewrite apply to its output",

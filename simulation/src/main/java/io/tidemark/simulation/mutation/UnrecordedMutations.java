@@ -100,7 +100,7 @@ final class UnrecordedMutations {
                                     "SnapshotInstants",
                                     "nameAfter(last.getKey(), next, timeMillis)",
                                     "nameAfter(used, next, timeMillis)"))
-                    .shownBy("UnrecordedSnapshotsTest#theirInstantsAndPages*"),
+                    .shownBy(PASSED),
             new Mutation(
                             "unrecorded-removal",
                             "A run is left out of lookups only for removals that the log has",
