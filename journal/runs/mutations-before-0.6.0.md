@@ -1,15 +1,15 @@
 # The mutations and seeds before 0.6.0
 
-Most mutations had not run since the redesigns. All 344 have now been caught, and none had lost its mechanism. No run failed with its rule in place.
+Most mutations had not run since the redesigns. All 348 have now been caught, and none had lost its mechanism. No seed failed on unpatched code.
 
 | Commit | Caught by a seed | Caught by a scripted test | Fresh seeds that passed |
 | --- | ---: | ---: | --- |
 | faa75eaed | 125 | 100 | 200, from 5,000,000 |
 | The same with the new queries below | 3 | | 150, from 5,000,000 |
 | facf3d937, before its last rebase | 107 | | 300, from 5,001,000 |
-| From 5e6eb232f to f63bdf80a | | 7 | |
+| From 5e6eb232f to f63bdf80a | | 7 | 1,200 on the last, from 5,002,000 |
 
-Each mutation counts once, where it was first caught. The other two came later, and are [below](#the-frozen-commit).
+Each mutation counts once, where it was first caught. The other six were new, and were caught on [the frozen commit](#the-frozen-commit).
 
 ## How they ran
 
@@ -42,6 +42,14 @@ Each now names a test, which passes with the rule and fails without it. They are
 | `confirmed-damage` | 300 | `OddWorkersTest` | |
 
 The rarest that seeds did catch were `writer-checkpoint` (seed 2924), `follow-hot-debt` (2489), `second-witness` (1289), `markers-merged` (1113) and `merge-dropped` (944). Those numbers hold only for that commit.
+
+## The frozen commit
+
+On 87128ad1f we ran all 113 scripted mutations again, and the 46 of the other 235 whose classes had changed since faa75eaed. The other 189 were not run again.
+As they stood, 112 and 45 were caught. Both exceptions were faults of the mutation, and are mended since:
+
+- `name-recorded` passed its test, since [a name now depends on its snapshot alone](../decisions/a-name-outlives-the-steps-to-it.md) within a block. It now names the test in which other records pass that block, which catches it.
+- The groundwork of `follow-late-record` failed by itself at seed 31, which passes on unpatched code. It forced the way of level 5 on a table at level 6, whose follower then never caught up. It now holds the level down, and follows a table in every seed. Seed 2 catches the mutation, and 40 seeds pass on the groundwork alone.
 
 ## The budgets
 
