@@ -34,6 +34,13 @@ These are left. Each is a clear error, and loses nothing:
 
 In the upgrade, the earlier versions of a busy Delta table were `unavailable` for up to 37 s while they were compared. Fresh reads of followed tables at level 5 waited up to 35 s around the restart of the only worker. A starting server had the same cores then, and the wait was not examined.
 
+## SeaweedFS
+
+Version 4.18 ran as one process on loopback, with the commit 3bd3c4fcc. Each of these ran once.
+
+- **The history check** passed with `--seconds 90 --rate 0.5 --servers 2 --workers 1`, and a script named `minio` that started SeaweedFS. It had 27 faults, 18 takeovers, 572 commits and 506 lookups. It is thin evidence: servers took a minute to start on the saturated cores, so most calls got 503, only 40 commits were at level 6, and only 4 reads were of followed tables.
+- **`bench build --rows 3000000 --rows-per-commit 900`** built both indexes under 200 writers, with one server and one worker. All 212 checked answers were right. No node was killed, since `demo` cannot do that to a cluster that it did not start.
+
 ## Left out
 
 Trino, Flink, and a browser. The status page's scripts were only searched for ways to put text in as markup, and have none. The README's and the recipes' commands were left to `ReadmeTest` and `RecipesTest`.
