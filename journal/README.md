@@ -197,6 +197,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 **Bugs**
 
+- [A comment changed the text of a filter](bugs/a-comment-changed-the-text-of-a-filter.md)
 - [A large count waited a second for a frozen sequencer](bugs/a-count-waited-for-a-frozen-sequencer.md)
 - [A covered lookup of many values in address order read data files](bugs/a-covered-list-by-address-read-data.md)
 - [A covered lookup in address order read data files](bugs/a-covered-lookup-by-address-read-data.md)
@@ -207,6 +208,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A lookup failed on a run that it had just had discarded](bugs/a-lookup-failed-on-a-run-that-it-had-discarded.md)
 - [A lookup passed over a misspelt column](bugs/a-lookup-passed-over-a-misspelt-column.md)
 - [A panel outlived its end](bugs/a-panel-outlived-its-end.md)
+- [A query missed an index that had just become ready](bugs/a-query-missed-an-index-that-had-just-become-ready.md)
 - [A read by time reached the next table of its name](bugs/a-read-by-time-reached-the-next-table.md)
 - [A read by time went by the wrong clock](bugs/a-read-by-time-went-by-the-wrong-clock.md)
 - [A scan could not name 300 columns](bugs/a-scan-could-not-name-300-columns.md)
@@ -237,6 +239,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 **Decisions**
 
+- [A name outlives the steps to it](decisions/a-name-outlives-the-steps-to-it.md)
 - [A source is a stream of changes](decisions/a-source-is-a-stream-of-changes.md)
 - [A tail for followed tables](decisions/a-tail-for-followed-tables.md)
 - [Defaults and promotions belong to columns](decisions/defaults-belong-to-columns.md)
@@ -251,6 +254,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 **Bugs**
 
+- [A sequencer that could not reach the catalog kept its table](bugs/a-blind-sequencer-kept-its-table.md)
 - [A brief denial expired followed snapshots](bugs/a-brief-denial-expired-followed-snapshots.md)
 - [A build beside a flood of followed files](bugs/a-build-beside-a-flood-of-followed-files.md)
 - [A change of columns was recorded in pieces](bugs/a-change-of-columns-was-recorded-in-pieces.md)
@@ -280,8 +284,10 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A rollback replayed older snapshots](bugs/a-rollback-replayed-older-snapshots.md)
 - [A scan missed an overwritten manifest](bugs/a-scan-missed-an-overwritten-manifest.md)
 - [A source erased its partitions, and overwritten rows came back](bugs/a-source-erased-its-partitions.md)
+- [A source that was renamed before the upgrade cannot be named](bugs/a-source-renamed-before-the-upgrade-cannot-be-named.md)
 - [A source that demands its own plans was read whole](bugs/a-source-that-demands-its-own-plans-was-read-whole.md)
 - [A stalled read of the follower expired an instant that a read had named](bugs/a-stalled-read-expired-a-named-instant.md)
+- [A stuck follower got advice on builds](bugs/a-stuck-follower-got-advice-on-builds.md)
 - [A Delta table at level 4 confused two spellings](bugs/a-table-at-level-4-confused-two-spellings.md)
 - [A vacuum during an inquiry failed a build](bugs/a-vacuum-during-an-inquiry-failed-a-build.md)
 - [A waiting read cost a snapshot](bugs/a-waiting-read-cost-a-snapshot.md)
@@ -292,6 +298,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [An upgrade expired a followed table's history](bugs/an-upgrade-expired-followed-history.md)
 - [An upgraded server gave an old follower's guess of UTC](bugs/an-upgraded-server-gave-an-old-followers-guess.md)
 - [Builds on followed tables hung or were refused](bugs/builds-on-followed-tables-hung-or-were-refused.md)
+- [Checking a vector held its rows](bugs/checking-a-vector-held-its-rows.md)
 - [First deletes were lost beside a covering index](bugs/first-deletes-were-lost-beside-a-covering-index.md)
 - [Flink's deprecated source passed the stop for -0.0](bugs/flinks-deprecated-source-passed-the-stop.md)
 - [Following stopped on ordinary tables](bugs/following-stopped-on-ordinary-tables.md)
@@ -306,6 +313,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Sound snapshots expired with a faulty one](bugs/sound-snapshots-expired-with-a-faulty-one.md)
 - [Two files had one inline vector](bugs/two-files-had-one-inline-vector.md)
 - [Two snapshots of a restored source had one instant](bugs/two-snapshots-had-one-instant.md)
+- [Variant keys that differ in case stop a Delta table](bugs/variant-keys-that-differ-in-case-stop-a-delta-table.md)
 
 ## Iceberg clients and connectors
 
@@ -600,6 +608,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 **Bugs**
 
+- [A backup below a file was repeated](bugs/a-backup-below-a-file-was-repeated.md)
 - [A repair that could not end held up settling](bugs/a-blocked-repair-held-up-settling.md)
 - [A brief denial failed a build for good](bugs/a-brief-denial-failed-a-build.md)
 - [A brief denial let a sound file be given up](bugs/a-brief-denial-gave-up-a-sound-file.md)
@@ -723,6 +732,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A full store could not be cleaned](bugs/a-full-store-could-not-be-cleaned.md)
 - [A creation that was given up left its later files for ever](bugs/a-job-that-was-given-up-left-files-for-ever.md)
 - [A large merge put off erasure](bugs/a-large-merge-put-off-erasure.md)
+- [A long job kept all the garbage that came after it](bugs/a-long-job-kept-all-garbage.md)
 - [A punctual writer stopped all expiry](bugs/a-punctual-writer-stopped-expiry.md)
 - [A purge did not ask the source](bugs/a-purge-did-not-ask-the-source.md)
 - [A purge kept naming an unfinished file of metadata](bugs/a-purge-kept-naming-unfinished-metadata.md)
@@ -841,10 +851,12 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 - [A busy sequencer won every race for the next slot](bugs/a-busy-sequencer-won-every-race.md)
 - [A folder's hidden files broke its copy on S3](bugs/a-folders-hidden-files-broke-its-copy-on-s3.md)
+- [A followed table on S3 stayed at level 5](bugs/a-followed-table-on-s3-stayed-at-level-5.md)
 - [Behind one address, a frozen server held calls without end](bugs/a-frozen-server-held-calls-behind-one-address.md)
 - [A gateway's 404 ended a starting node](bugs/a-gateways-404-ended-a-starting-node.md)
 - [A hand-over failed running jobs for good](bugs/a-hand-over-failed-running-jobs.md)
 - [A killed node left a ghost server for 0.3.0](bugs/a-killed-node-left-a-ghost-server.md)
+- [A resting table refused its first index of words](bugs/a-resting-table-refused-its-first-index-of-words.md)
 - [A resting table stayed at its level](bugs/a-resting-table-stayed-at-its-level.md)
 - [A resting table was read below level 5](bugs/a-resting-table-was-read-below-level-5.md)
 - [A revoked token still worked](bugs/a-revoked-token-still-worked.md)
@@ -860,6 +872,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [An exiting node said nothing](bugs/an-exiting-node-said-nothing.md)
 - [A repeated delete was lost beside a worker of 0.3.0](bugs/an-old-worker-missed-a-revived-row.md)
 - [An older worker could not read a deletion](bugs/an-older-worker-could-not-read-a-deletion.md)
+- [An upgrade said that a table had differed](bugs/an-upgrade-said-that-a-table-had-differed.md)
 - [Thousands of half-sent requests that closed together stalled `/health`](bugs/closing-connections-stalled-health.md)
 - [`cluster up` took another cluster's server for its own](bugs/cluster-up-took-another-clusters-server.md)
 - [`cluster down` on a copied folder stopped the original](bugs/down-on-a-copied-folder-stopped-the-original.md)
@@ -934,4 +947,5 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The simulation misplaced a read of the latest instant](bugs/the-simulation-misplaced-a-read-of-the-latest.md)
 - [The simulation took any pin for a build's cut](bugs/the-simulation-took-any-pin-for-a-cut.md)
 - [Two checks forbade the repair of a missing vector](bugs/two-checks-forbade-the-repair-of-a-missing-vector.md)
+- [Two errors hid their remedy](bugs/two-errors-hid-their-remedy.md)
 - [What many seeds found](bugs/what-many-seeds-found.md)
