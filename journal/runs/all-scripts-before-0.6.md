@@ -25,6 +25,14 @@ Of our own 116, every script that is marked as fixed passed. These 26 showed the
 
 Two more had a row and did not show it. `operator/93` depends on a race, and showed in each of three more runs, so its row stays. The longest commit of `index/07` took 0.26 s, where it fails above a second, so it is now marked as fixed.
 
+## On 87128ad1f
+
+Nothing unexpected showed in the half hour that was left. No control ran.
+
+- **165 outside scripts ran unchanged, and all passed.** They are the 19 of issue 57, `caveats/36`, `core/07`, ten of `defaults`, and all with no port in `assumptions`, `clouds`, `follow`, `following`, `history`, `index`, `lagging`, `lakes`, `leads`, `log`, `operator`, `outside`, `record`, `services`, `sources`, `stores` and `stress`.
+- **Of our own 120, 69 ran, and 66 passed.** They include the 33 of issue 57, and every port but `stores/13`, `15`, `19` and `tables/06`. The assumptions `caveats/20` and `25` showed, and so did the known issue `caveats/97`.
+- **Not run again:** the outside areas `api`, `clients`, `engines`, `files`, `iceberg`, `journey`, `load`, `spark` and `tables`, the rest of `caveats`, `core` and `defaults`, the originals of the ports, and 51 of our own.
+
 ## The main job
 
 On 3a8d80a46, `demo` passed, and `bench customer --files 240 --load ingest` gave right answers and exact indexes both ways. The quiet load was not run. The nodes, MinIO and the writers shared the six cores, with heaps of 3,000 MiB for the server and 5,000 MiB for the worker.
