@@ -30,3 +30,11 @@ In 32425 a cleanup succeeded while a data store refused requests, and left an ex
 | `history-check/all`: an upgrade on a folder, a lost store, and no store | a4fb7aa0 | Passed |
 | The same with stores away, seed 988499 | a4fb7aa0 | **Failed.** One of 34,569 calls, an Iceberg plan of a followed table, got 500 with "Expected sorted snapshot log entries". The run had wrong clocks. Every other promise was kept. |
 | The same with an upgrade on S3, seed 467299 | a4fb7aa0 | **No verdict.** Spark's shell printed a line that was not JSON, probably a warning of its JVM, and that ended the record. |
+
+## Seed 7011047: the model counted a row that was never stored
+
+One of 30,000 seeds failed on 87128ad1f, with three extra rows in a scan. An empty table's first commit updated a key and then deleted it. An import with duplicate keys followed, and the table kept them, as a first import does. The model expected them to replace each other.
+
+The model was wrong. It ended a table's first import with any row that passed through a write. But the sequencer merges a commit's updates before it stores anything, so that commit stored only deletes, and no instant had a row. The product asks one question everywhere, whether the table has ever had a data file (`Committed.neverWritten`). The refusal of a small first import's duplicates and `unchecked_keys` follow from the same answer, so a user is told of these duplicates as of any others.
+
+We could have made the product store the dead row, to agree with the model. That writes a file for nothing, and gains no promise. So the model now counts whole rows and files as before, and an update only if a row is left. It still expects one exact answer. The manual had not said what makes an import the first, and now does. The seed is in `SeedsTest`.

@@ -29,7 +29,7 @@ class SeedsTest {
 
     /** See journal/bugs/what-many-seeds-found.md. */
     @ParameterizedTest
-    @ValueSource(longs = {6692, 7917})
+    @ValueSource(longs = {6692, 7917, 7011047})
     void aSeedThatOnceFailedPasses(long seed) {
         assertThat(Campaign.run(seed, 1, 1, 1, null).failures().stream().map(SeedResult::complaint))
                 .isEmpty();

@@ -25,6 +25,7 @@ public final class TableModel {
     private final List<Integer> keyPositions;
     private final TreeMap<Long, List<List<@Nullable Object>>> rowsByInstant = new TreeMap<>(Map.of(0L, List.of()));
     private final List<List<@Nullable Object>> everWritten = new ArrayList<>();
+    private boolean hasStoredARow;
     private final List<Cargo> files = new ArrayList<>();
     private final TreeMap<Long, Long> snapshotByInstant = new TreeMap<>();
     private final Map<String, Long> instantByRequest = new HashMap<>();
@@ -58,7 +59,7 @@ public final class TableModel {
         Violation.unless(
                 instantByRequest.putIfAbsent(write.requestId(), instant) == null,
                 () -> "Request " + write.requestId() + " committed a second time, at " + instant);
-        boolean firstImport = everWritten.isEmpty()
+        boolean firstImport = !hasStoredARow
                 && timePosition < 0
                 && !write.upsert()
                 && write.cargo().stream().allMatch(cargo -> cargo.kind() == Cargo.Kind.FILE);
@@ -92,6 +93,11 @@ public final class TableModel {
                 updatedKeys(write).allMatch(key -> rowsOf(rows, key).count() < 2),
                 () -> "Request " + write.requestId() + " chose among the rows of a key, at " + instant);
         rowsByInstant.put(instant, rows);
+        // An update that its own commit deletes again is never stored.
+        hasStoredARow |= !rows.isEmpty()
+                || write.cargo().stream()
+                        .filter(cargo -> cargo.kind() == Cargo.Kind.ROWS || cargo.kind() == Cargo.Kind.FILE)
+                        .anyMatch(cargo -> !cargo.rows().isEmpty());
     }
 
     /** Whether the write updates a key that, at some instant from that one on, had rows which differ in a column that it leaves alone. */
