@@ -38,3 +38,5 @@ One of 30,000 seeds failed on 87128ad1f, with three extra rows in a scan. An emp
 The model was wrong. It ended a table's first import with any row that passed through a write. But the sequencer merges a commit's updates before it stores anything, so that commit stored only deletes, and no instant had a row. The product asks one question everywhere, whether the table has ever had a data file (`Committed.neverWritten`). The refusal of a small first import's duplicates and `unchecked_keys` follow from the same answer, so a user is told of these duplicates as of any others.
 
 We could have made the product store the dead row, to agree with the model. That writes a file for nothing, and gains no promise. So the model now counts whole rows and files as before, and an update only if a row is left. It still expects one exact answer. The manual had not said what makes an import the first, and now does. The seed is in `SeedsTest`.
+
+A tester who had not written the change found the model as strict, and tried the case on a real node. After an update and its delete, an import with duplicates was refused just as on an untouched table. After a whole row and its delete, it upserted.

@@ -45,6 +45,7 @@ Take two histories that the source's cleanup leaves in the very same state, and 
 | The addresses | Step 1 adds a file that step 2 removes, or it does not. The later files' ids differ by one. |
 
 So the name is `expired` in the first two cases, and for a read that asks for addresses. We treat a Delta version whose files were vacuumed like one that has left the log, though its commit could still tell the order. By default Delta keeps those for 7 and 30 days.
+A second reader found another case that could be answered: the lost versions add one file, and S's own commit, which Delta still has, adds another. So the judge's clause for Delta still excuses some reads that a better follower would answer. They get `expired`, and never wrong rows.
 The same goes for an Iceberg writer that leaves out `file_sequence_number`, and for more new files than a comparison may hold at once.
 
 `UnrecordedReads.isGone` now asks only the source whether it still serves S, and whether it is a Delta table that has deleted all versions between two that were followed in turn and differ by several new files. The judge also requires the same order at each reading, and uses the first page's token again afterwards.
