@@ -80,7 +80,7 @@ The machine's load was between 100 and 240, and the imports took 26 to 37 s with
 | Merging | 9.4 | 11.8 | The cores, and then the limit on puts |
 | Closing | 11.8 | 13.0 | A pin, one payment of debt, its record, the final check, its time and a fresh read, all in turn |
 
-- **The nodes take 128 core-seconds, which is 7.1 s of all 18 cores.** Their compilers have 38 of those. With a take-in that leaves most cores idle for 4 s, 9 s is out of reach for a cold cluster.
+- **The nodes take 128 core-seconds, which is 7.1 s of all 18 cores.** Their compilers have 39 of those. With a take-in that leaves most cores idle for 4 s, 9 s is out of reach for a cold cluster.
 - **Skipping the last payment** of a tiny debt would save about 0.7 s. But a ready index then need not cover what was committed during its backfill, which is what the final check is for. Not built.
 - **Rehearsing a take-in at a node's start** might save a second, for a cluster's first table only, and every node would pay for it. Not built.
 - **Narrow rows pay for the promise on commits.** Their builds took 11.6 and 11.9 s, and 7.8 s with neither stops nor a limit. Tasks stand still for 28% of the time. Even the 7.8 s and the import are far above half of c1dabe3's time, and no method has over an eighth of a worker's profile.
