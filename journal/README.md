@@ -47,6 +47,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Verifying in one pass](decisions/verifying-in-one-pass.md)
 - [What entries cost a write](decisions/what-entries-cost-a-write.md)
 - [What slow commits wait for](decisions/what-slow-commits-wait-for.md)
+- [Where small jobs lost their time](decisions/where-small-jobs-lost-their-time.md)
 - [Words, trigrams, maps and variants as terms](decisions/words-trigrams-maps-and-variants.md)
 - [How background work yields to ingest](decisions/yielding-to-ingest.md)
 
