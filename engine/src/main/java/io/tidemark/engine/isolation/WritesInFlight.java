@@ -21,12 +21,16 @@ public final class WritesInFlight {
     private static final double MOST_SHARE_FOR_OVERDUE_WRITES = 0.5;
 
     private static final int COMMITS_REMEMBERED = 16;
+    /** If none of so many commits has ended in time, the store is too far away for a stop to shield one. */
+    private static final int COMMITS_THAT_MAY_ALL_BE_OVERDUE = 256;
 
     private final Scheduler scheduler;
     private final Signal changes = new Signal();
     private final Deque<Long> deadlines = new ArrayDeque<>();
     private final BusyShare inFlight;
     private double shareOverdue = 1;
+    /** The first commit may be quick, so it is shielded. */
+    private int chancesLeft = 1;
 
     public WritesInFlight(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -67,6 +71,7 @@ public final class WritesInFlight {
         scheduler.noteCommit();
         synchronized (this) {
             shareOverdue += ((isOverdue(took) ? 1 : 0) - shareOverdue) / COMMITS_REMEMBERED;
+            chancesLeft = isOverdue(took) ? Math.max(0, chancesLeft - 1) : COMMITS_THAT_MAY_ALL_BE_OVERDUE;
         }
         end(took);
     }
@@ -76,7 +81,7 @@ public final class WritesInFlight {
         long now = scheduler.nanoTime();
         forgetOverdue(now);
         double mostShare = shareOverdue > 0.5 ? MOST_SHARE_FOR_OVERDUE_WRITES : MOST_SHARE_OF_TIME;
-        return deadlines.isEmpty() || inFlight.value(now) > mostShare
+        return deadlines.isEmpty() || chancesLeft == 0 || inFlight.value(now) > mostShare
                 ? Duration.ZERO
                 : Duration.ofNanos(deadlines.getLast() - now);
     }

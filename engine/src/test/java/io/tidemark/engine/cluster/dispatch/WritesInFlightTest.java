@@ -13,6 +13,7 @@ class WritesInFlightTest {
 
     @Test
     void commitsAtADistantStoreThatOverlapLeaveNoGapsToWaitFor() {
+        commitIn(20);
         writes.commitBegins(0);
         clock.pass(Duration.ofMillis(150));
         for (int i = 0; i < 100; i++) {
@@ -24,6 +25,26 @@ class WritesInFlightTest {
         writes.commitBegins(0);
 
         assertThat(writes.standstill()).isZero();
+    }
+
+    @Test
+    void whereNoCommitEndsInTimeTasksDoNotWaitForTheFirstWritesEither() {
+        commitIn(300);
+        writes.partBegins();
+
+        assertThat(writes.standstill()).isZero();
+    }
+
+    @Test
+    void oneQuickCommitShieldsTheWritesOfASlowSpellAfterIt() {
+        commitIn(300);
+        commitIn(20);
+        for (int i = 0; i < 100; i++) {
+            commitIn(300);
+        }
+        writes.partBegins();
+
+        assertThat(writes.standstill()).isPositive();
     }
 
     @Test
@@ -61,5 +82,12 @@ class WritesInFlightTest {
                 .isInstanceOf(IllegalStateException.class);
 
         assertThat(writes.standstill()).isZero();
+    }
+
+    private void commitIn(long millis) {
+        writes.committing(0, () -> {
+            clock.pass(Duration.ofMillis(millis));
+            return 1;
+        });
     }
 }
