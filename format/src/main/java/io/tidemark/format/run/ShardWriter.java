@@ -19,7 +19,8 @@ final class ShardWriter implements BlockSink, AutoCloseable {
     /** To erase a row, a purge rewrites the shard that has it. Smaller ones would cost more in requests than that saves. */
     private static final int SHARDS_OF_A_LARGE_RUN = 512;
 
-    private static final int LEAST_ENTRIES_OF_A_SHARD = 1 << 18;
+    /** Erasure's budget is for 200 million rows. A smaller run's purge may rewrite as many bytes, which saves its build puts. */
+    private static final int LEAST_ENTRIES_OF_A_SHARD = 200_000_000 / SHARDS_OF_A_LARGE_RUN;
 
     /** Each holds its last bytes until the store has answered. */
     private static final int LEAST_SHARDS_ENDING = 4;

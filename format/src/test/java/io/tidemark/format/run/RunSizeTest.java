@@ -73,7 +73,7 @@ class RunSizeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1000000,262144", "200000000,390625", "30000000000,58593750"})
+    @CsvSource({"1000000,390625", "200000000,390625", "30000000000,58593750"})
     void aMergedShardHasA512thOfItsRunButIsNeverTiny(long runRows, int most) {
         try (RunFixture fixture = new RunFixture(Layout.HASH, RunLimits.DEFAULT)) {
             int entries = 900_000;
