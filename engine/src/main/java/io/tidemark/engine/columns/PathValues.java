@@ -58,11 +58,10 @@ public record PathValues(String location, List<PartitionFolder> partitions) {
     public Binding bind(Schema schema, FileOutline file) {
         Map<Integer, String> constants = new TreeMap<>();
         for (Column column : schema.columns()) {
-            if (!file.holds(column.name())) {
-                partitionOf(column)
-                        .flatMap(partition -> constant(partition, column.type(), file))
-                        .ifPresent(text -> constants.put(column.id(), text));
-            }
+            partitionOf(column)
+                    .filter(_ -> !file.holds(column.name()))
+                    .flatMap(partition -> constant(partition, column.type(), file))
+                    .ifPresent(text -> constants.put(column.id(), text));
         }
         return new Binding(false, constants);
     }

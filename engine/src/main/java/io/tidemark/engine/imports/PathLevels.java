@@ -16,6 +16,7 @@ import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -146,9 +147,11 @@ public final class PathLevels {
 
     /** The properties of a new table of these files, as they were named and as links lead. */
     public static Map<String, String> passedIn(Schema schema, List<String> named, List<String> real) {
-        requireOneValueAbove(schema, named);
-        requireOneValueAbove(schema, real);
-        String passed = Stream.concat(real.stream(), named.stream())
+        List<String> ofNamed = firstOfEachFolder(named);
+        List<String> ofReal = firstOfEachFolder(real);
+        requireOneValueAbove(schema, ofNamed);
+        requireOneValueAbove(schema, ofReal);
+        String passed = Stream.concat(ofReal.stream(), ofNamed.stream())
                 .flatMap(file -> Stream.concat(
                         unknownLevels(schema, file).stream(),
                         allWithNoColumn(schema, file).stream().map(PathLevels::withValue)))
@@ -156,6 +159,14 @@ public final class PathLevels {
                 .distinct()
                 .collect(Collectors.joining("/"));
         return passed.isEmpty() ? Map.of() : HeaderNote.PASSED_LEVELS.of(passed);
+    }
+
+    /** A file's own name is no level. */
+    private static List<String> firstOfEachFolder(List<String> files) {
+        Set<String> seen = new HashSet<>();
+        return files.stream()
+                .filter(file -> seen.add(file.substring(0, file.lastIndexOf('/') + 1)))
+                .toList();
     }
 
     private static void requireOneValueAbove(Schema schema, List<String> files) {

@@ -36,6 +36,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Reads a folder of Parquet files. Folders named {@code column=value}, as Hive and Spark write them, give columns. */
@@ -95,11 +96,15 @@ final class FolderSource {
         if (!guessed.isEmpty()) {
             properties.putAll(InputProperties.guessing(guessed));
         }
+        // Equal outlines are one object, and fitting a wide one costs more than all else that is done for a file.
+        Map<FileOutline, Map<Binding, Binding>> fits = new IdentityHashMap<>();
+        Function<Found, Binding> fitted = file -> fits.computeIfAbsent(file.outline, _ -> new HashMap<>())
+                .computeIfAbsent(bind(schema, file), bound -> bound.fittedTo(file.outline, schema.columns(), level));
         return new ForeignTable(
                 new Description(schema.columns(), List.of(), Map.of()),
                 0,
                 files.stream()
-                        .map(file -> new ForeignTable.File(file.location, bind(schema, file), new RoaringBitmap()))
+                        .map(file -> new ForeignTable.File(file.location, fitted.apply(file), new RoaringBitmap()))
                         .toList(),
                 properties);
     }
@@ -122,7 +127,7 @@ final class FolderSource {
     }
 
     /** A later commit names no folder and goes by the whole path. The same file must not give other values here. */
-    private Binding bind(Schema schema, Found file) {
+    private static Binding bind(Schema schema, Found file) {
         Binding binding = file.path.bind(schema, file.outline);
         for (int id : PathValues.of(file.location)
                 .bind(schema, file.outline)
@@ -135,7 +140,7 @@ final class FolderSource {
                                 + " Import that folder if it has the value, and otherwise rename it.");
             }
         }
-        return binding.fittedTo(file.outline, schema.columns(), level);
+        return binding;
     }
 
     private List<Column> storedColumns(List<Found> files) {
