@@ -156,6 +156,7 @@ final class S3Gateway implements AutoCloseable {
         if (manner.asAws()) {
             response.getHeaders().put(ServiceKind.IMITATES_AWS, "true");
         }
+        long t0 = System.currentTimeMillis();
         CountingOutputStream body = new CountingOutputStream(Content.Sink.asOutputStream(response));
         try {
             if (!admitted) {
@@ -172,6 +173,7 @@ final class S3Gateway implements AutoCloseable {
                     admitted ? 0 : 1,
                     body.getByteCount(),
                     Math.max(0, request.getLength()));
+            io.tidemark.core.Trace.say("req", t0, listed == null ? request.getMethod() : "LIST", response.getStatus(), body.getByteCount() + Math.max(0, request.getLength()), name);
             requestsByPath.merge(name, one, Requests::plus);
         }
         body.close();

@@ -239,6 +239,7 @@ public final class CustomerJob implements AutoCloseable {
     public Result run(Way way, boolean verify) {
         Supplier<Trial.Opening> takeIn = way == Way.FOLLOW ? prepareToFollow() : prepareToImport();
         rig.console().say("The job begins at %s", Instant.now());
+        io.tidemark.core.Trace.say("begin", way);
         long start = System.nanoTime();
         CustomerMeter meter = new CustomerMeter(rig, s3, shares, lake);
         Trial trial = new Trial(rig, workload, settings, takeIn.get());

@@ -44,6 +44,7 @@ final class IndexBuild {
     /** @param maxRowsPerSecond for each index; zero for no limit */
     IndexBuild(Trial trial, List<IndexKind> kinds, long maxRowsPerSecond) {
         this(trial, kinds);
+        io.tidemark.core.Trace.say("begin", "BUILD");
         List<IndexDefinition> definitions = kinds.stream()
                 .map(kind -> kind.definition(trial.workload().shape()))
                 .map(definition -> maxRowsPerSecond > 0 ? definition.maxRowsPerSecond(maxRowsPerSecond) : definition)
@@ -110,6 +111,7 @@ final class IndexBuild {
             showProgress(indexes);
         } while (!ready(indexes));
         Window window = Window.since(startNanos);
+        io.tidemark.core.Trace.say("end");
         Usage usage = meter.read();
         long rows = sum(indexes, "rows_total");
         long sorted = indexes.stream()

@@ -37,6 +37,7 @@ public final class YieldingScheduler implements Scheduler {
 
     /** Replaces that server's last word. A stop ends by itself, so a lost message costs little. */
     public synchronized void set(String server, Duration length) {
+        if (io.tidemark.core.Trace.on("nostop")) { return; }
         long now = nanoTime();
         Stop replaced = length.isPositive() && stopped.value(now) <= mostShareOfTime
                 ? stops.put(server, new Stop(now + length.toNanos(), new CompletableFuture<>()))
@@ -47,6 +48,7 @@ public final class YieldingScheduler implements Scheduler {
                 .orElse(0);
         stopped.busyUntil(now + leftNanos, now);
         expectsStops = stopped.value(now) > LEAST_SHARE_TO_EXPECT_MORE;
+        if (mostShareOfTime > 0.6) { io.tidemark.core.Trace.say("stop", stopped.value(now)); }
         if (replaced != null) {
             replaced.lifted().complete(true);
         }

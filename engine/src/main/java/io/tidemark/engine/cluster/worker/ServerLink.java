@@ -137,9 +137,11 @@ final class ServerLink {
     private Object run(Message.Assignment assignment) {
         try {
             Task<?> task = decode(assignment);
-            return JobCosts.of(
+            long t0 = System.currentTimeMillis();
+            try { return JobCosts.of(
                     task.getClass().getSimpleName(),
                     () -> OneAtATime.ifCrowded(lanes.contextOf(assignment.lane()), task::run));
+            } finally { io.tidemark.core.Trace.say("task", task.getClass().getSimpleName() + (assignment.lane() == io.tidemark.engine.task.Lane.BUILD ? "" : "." + assignment.lane().name().charAt(0)), t0); }
         } catch (StoreFault e) {
             throw e.kind() == StoreFault.Kind.DENIED
                     ? ErrorCode.INVALID.error("The store refuses worker " + worker + ". " + e.getMessage(), e)
