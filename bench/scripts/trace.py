@@ -4,6 +4,7 @@ import collections, json, os, subprocess, sys, time, glob
 level, flags = int(sys.argv[1]), sys.argv[2]
 trace = os.environ.get("TM_TRACE", "/dev/shm/trace.txt")
 open(trace, "w").close()
+open(trace + ".flags", "w").write(flags)
 out, err = open(trace + ".out", "w"), open(trace + ".err", "w")
 p = subprocess.Popen(["bin/tidemark", "bench", *sys.argv[3:]], stdout=out, stderr=err, env={**os.environ, "TM_TRACE": trace, "TM_FLAGS": flags})
 def stat(f):
@@ -63,14 +64,15 @@ for i, begin in enumerate(e for e in ev if e[1] == "begin"):
     extra = ""
     if "runs" in report:
         r = report["runs"][i]; w = r["commits"]["during_job_ms"]["write"]
-        extra = f"w{w['p50']:.0f}/{w['p99']:.0f}"
-    print(f"#{flags} {begin[2]} {s(t1)}s ok={report.get('ok')} {extra}", *(f"{k}{at(t1, k) - at(t0, k):.0f}" for k in "w wjit wgc wlead wsys s sjit ssys b bsys m msys steal".split()))
+        extra = f"w{w['p50']:.0f}/{w['p99']:.0f} 503:" + ",".join(f"{k}{v}" for k, v in collections.Counter(e[3][0] + e[6].split("/")[-2][:4] for e in ev if e[1] == "req" and e[4] == "503" and t0 <= e[0] <= t1).most_common(3))
+    print(f"#{flags.split(chr(47))[i]} {begin[2]} {s(t1)}s ok={report.get('ok')} {extra}", *(f"{k}{at(t1, k) - at(t0, k):.0f}" for k in "w s b m steal".split()))
+    if "runs" not in report: print(*(l[10:].strip() for l in open(trace + ".err") if "Imported" in l))
     if level < 1: continue
     kinds = collections.defaultdict(list)
     for e in ev:
-        if e[1] == "task" and t0 <= int(e[3]) <= t1:
+        if e[1] == "task" and t0 + (2000 if begin[2] == "IMPORT" and e[2] == "MergeRange" else 0) <= int(e[3]) <= t1:
             kinds[e[2]].append((int(e[3]), e[0]))
-    print(*(f"{k[:12]}{k[-2:] if '.' in k[12:] else ''}x{len(v)} {s(min(a for a, b in v))}-{s(v[len(v) // 2][1])}-{s(v[-1][1])}={sum(b - a for a, b in v) / 1000:.0f};" for k, v in kinds.items() if level > 1 or "." not in k))
+    print(*(f"{k[:12]}{k[-2:] if '.' in k[12:] else ''}x{len(v)} {s(min(a for a, b in v))}-{s(v[len(v) // 2][1])}-{s(v[-1][1])}={sum(b - a for a, b in v) / 1000:.0f};" for k, v in kinds.items() if level > 1 and "runs" not in report or "." not in k))
     if level < 2: continue
     secs = range(t0, t1, 1000)
     for k in "wsbm":

@@ -158,6 +158,7 @@ final class CustomerCommand implements Callable<Integer> {
             List<Run> runs = new ArrayList<>();
             for (Load load : loads) {
                 for (Way way : ways) {
+                    io.tidemark.core.Trace.choose(runs.size());
                     console.say("Next: %s", title(way, load));
                     runs.add(run(console, s3, shares, lake, new Workload(shape, traffic(way, load)), way, load));
                     lake.deleteLaterFiles();

@@ -20,7 +20,28 @@ public final class Trace {
     private Trace() {}
 
     public static boolean on(String flag) {
-        return System.getenv().getOrDefault("TM_FLAGS", "").contains(flag);
+        return FLAGS.contains(flag);
+    }
+
+    private static final String FLAGS = flags();
+
+    private static String flags() {
+        try {
+            return java.nio.file.Files.readString(java.nio.file.Path.of(System.getenv("TM_TRACE") + ".flags"));
+        } catch (IOException e) {
+            return "";
+        }
+    }
+
+    /** For the nodes that start next. */
+    public static void choose(int run) {
+        try {
+            java.nio.file.Files.writeString(
+                    java.nio.file.Path.of(System.getenv("TM_TRACE") + ".flags"),
+                    System.getenv("TM_FLAGS").split("/", -1)[run]);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public static void say(Object... words) {

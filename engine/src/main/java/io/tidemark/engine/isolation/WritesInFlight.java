@@ -81,7 +81,7 @@ public final class WritesInFlight {
         long now = scheduler.nanoTime();
         forgetOverdue(now);
         double mostShare = shareOverdue > 0.5 ? MOST_SHARE_FOR_OVERDUE_WRITES : MOST_SHARE_OF_TIME;
-        return deadlines.isEmpty() || chancesLeft == 0 || inFlight.value(now) > mostShare
+        return deadlines.isEmpty() || (chancesLeft == 0 && !io.tidemark.core.Trace.on("oldstop")) || inFlight.value(now) > mostShare
                 ? Duration.ZERO
                 : Duration.ofNanos(deadlines.getLast() - now);
     }

@@ -59,7 +59,7 @@ final class ShardWriter implements BlockSink, AutoCloseable {
 
     /** For a part of a run that has about so many rows. */
     void cutForErasure(long runRows) {
-        mostEntries = io.tidemark.core.Trace.on("large") ? Long.MAX_VALUE : Math.max(LEAST_ENTRIES_OF_A_SHARD, runRows / SHARDS_OF_A_LARGE_RUN);
+        mostEntries = io.tidemark.core.Trace.on("large") ? Long.MAX_VALUE : Math.max(io.tidemark.core.Trace.on("small") ? 1 << 18 : LEAST_ENTRIES_OF_A_SHARD, runRows / SHARDS_OF_A_LARGE_RUN);
     }
 
     /** An encoder whose blocks come here. */
