@@ -4,6 +4,7 @@ import glob, json, os, re, shlex, subprocess, sys, tempfile, time
 from concurrent.futures import ThreadPoolExecutor
 SMALL = int(os.environ.get("SMALL", "1"))
 D = os.environ.get("WORK", "/dev/shm/m")
+DISK = os.environ.get("DISK", "/var/tmp")
 os.makedirs(D + "/run", exist_ok=True)
 
 def sh(command, heap="3g", limit=800):
@@ -66,11 +67,11 @@ def duck():
 
 def files(cpus, count, flags):
     middle = lambda v: f"{sorted(v)[len(v) // 2]:.0f}({v[0]:.0f})" if v else "-"
-    line(f"f{count // 1000}k{flags}", f"taskset -c {cpus} {B} files --files {count // SMALL} {flags} --servers 2 --server-heap-mib 4096 --worker-heap-mib 3000 --dir /var/tmp",
+    line(f"f{count // 1000}k{flags}", f"taskset -c {cpus} {B} files --files {count // SMALL} {flags} --servers 2 --server-heap-mib 4096 --worker-heap-mib 3000 --dir {DISK}",
          lambda r, _: f"h{(r['heap_bytes'] - r['empty_heap_bytes']) / 1e6:.0f} " + " ".join(f"{k[:5]}{r[k + '_seconds']:.1f}" for k in ("take_in", "build", "takeover", "restart")) + f" plan{middle(r['plan_ms'])} clean{middle(r['clean_ms'])} w{len(r['wrong'])}", limit=400)
 
 def tables():
-    line("tables", f"taskset -c 16-19 {B} tables --servers 2 --tables {5000 // min(SMALL, 200)} --seconds {max(2, 60 // SMALL)} --server-heap-mib 3000 --worker-heap-mib 2000 --dir /var/tmp",
+    line("tables", f"taskset -c 16-19 {B} tables --servers 2 --tables {5000 // min(SMALL, 200)} --seconds {max(2, 60 // SMALL)} --server-heap-mib 3000 --worker-heap-mib 2000 --dir {DISK}",
          lambda r, _: f"busy{r['busy_tables']} w{len(r['wrong'])} " + "; ".join(f"{p['cores']:.2f} {p['catalog_requests_per_second']:.0f} {p['busy_indexed_ms']['p99'] / 1e3:.1f} {p['any_indexed_ms']['max'] / 1e3:.1f}" for p in map(r.get, ("idle", "starting", "busy", "after_kill"))), limit=530)
 
 def lanes():
