@@ -26,7 +26,9 @@ public final class Trace {
             Thread flusher = new Thread(() -> {
                 try {
                     while (true) {
-                        Thread.sleep(250);
+                        Thread.sleep(40);
+                        Path chosen = Path.of(DIR, "variant");
+                        variant = Files.exists(chosen) ? (int) Files.size(chosen) : 0;
                         List<String> lines = new ArrayList<>();
                         for (String line = LINES.poll(); line != null; line = LINES.poll()) {
                             lines.add(line);
@@ -39,6 +41,40 @@ public final class Trace {
             });
             flusher.setDaemon(true);
             flusher.start();
+        }
+    }
+
+    public static volatile int variant;
+    private static final boolean WORKER = String.valueOf(System.getProperty("sun.java.command")).contains(" worker");
+    private static final java.util.concurrent.Semaphore LARGE = new java.util.concurrent.Semaphore(1, true);
+    private static int builds = 4;
+
+    /** Each build of the benchmark takes the next of VARIANTS. */
+    public static void nextVariant() {
+        String all = System.getenv("VARIANTS");
+        if (all != null) {
+            try {
+                Files.write(Path.of(DIR, "variant"), new byte[all.charAt(builds++ % all.length()) - '0']);
+                Thread.sleep(120);
+            } catch (IOException | InterruptedException e) {
+                throw new IllegalStateException(e);
+            }
+        }
+    }
+
+    public static boolean paces() {
+        return WORKER && variant == 3;
+    }
+
+    public static <T> T large(int bytes, Supplier<T> put) {
+        if (!WORKER || bytes < 256 << 10 || (variant != 2 && variant != 4)) {
+            return put.get();
+        }
+        LARGE.acquireUninterruptibly();
+        try {
+            return put.get();
+        } finally {
+            LARGE.release();
         }
     }
 

@@ -46,7 +46,7 @@ public record RiseScenario(
         Duration idleLength = window;
         for (int cycles = 1; ; cycles++) {
             Rise.Cycle cycle = alternation.cycle(idleLength, () -> fillWindow(trial, builds));
-            idleLength = Window.lengthOf(cycle.treated());
+            idleLength = Window.lengthOf(cycle.treated()).dividedBy(System.getenv("VARIANTS") == null ? 1 : System.getenv("VARIANTS").length());
             trial.spotCheck(IndexKind.KEY, KEY_CHECKS);
             trial.spotCheck(IndexKind.POSTCODE, 1);
             if ((cycles >= leastCycles && alternation.fewestWrites() >= leastCommits)
@@ -90,6 +90,7 @@ public record RiseScenario(
     private List<Window> fillWindow(Trial trial, List<IndexBuild.Result> builds) {
         List<Window> windows = new ArrayList<>();
         while (true) {
+            io.tidemark.core.Trace.nextVariant();
             builds.add(new IndexBuild(trial, INDEXES, 0).awaitReady());
             windows.add(builds.getLast().window());
             if (Window.lengthOf(windows).compareTo(window) >= 0) {

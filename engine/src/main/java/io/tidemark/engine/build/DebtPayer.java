@@ -53,7 +53,7 @@ public final class DebtPayer {
 
     /** A followed table has no commits for a record to hold up, and every one of its files is debt. */
     private Duration patience() {
-        return term.state().following() == null ? Term.PATIENCE : Duration.ZERO;
+        return term.state().following() == null || (io.tidemark.core.Trace.variant > 0 && term.state().indexes().get(index.id()) instanceof io.tidemark.timeline.state.Index now && now.building()) ? Term.PATIENCE : Duration.ZERO;
     }
 
     private void pay(Duration patience, Predicate<DataFile> wanted) {

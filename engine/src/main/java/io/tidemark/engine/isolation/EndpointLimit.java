@@ -126,7 +126,7 @@ final class EndpointLimit {
     private void applyLeast() {
         lines.values().forEach(this::writeOffIfStalled);
         limit = byServer.values().stream()
-                .mapToInt(steered -> steered.room.measuring() ? 1 : (int) steered.limit)
+                .mapToInt(steered -> steered.room.measuring() || io.tidemark.core.Trace.variant == 4 ? 1 : (int) steered.limit)
                 .reduce(ceiling, Math::min);
         admit();
     }

@@ -62,7 +62,7 @@ final class CacheWarmer {
 
     /** Loads the directories of the runs that are new since the last call, but for the small ones. */
     void loadDirectories(TableState state) {
-        load(larger.directories(state, smallRunRows), PARALLEL_READS);
+        load(larger.directories(state, smallRunRows), io.tidemark.core.Trace.variant > 0 ? 2 : PARALLEL_READS);
     }
 
     /** Loads those of new large runs in the background, and then runs {@code afterwards} if there were any. */

@@ -22,6 +22,7 @@ final class LargeWrites implements HttpRoutePlanner {
     /** The most that Java hands a socket at once. */
     private static final int WRITE_BYTES = 128 << 10;
 
+    private static long next;
     private final HttpRoutePlanner direct = new DefaultRoutePlanner(DefaultSchemePortResolver.INSTANCE);
 
     @Override
@@ -37,7 +38,19 @@ final class LargeWrites implements HttpRoutePlanner {
             sent.setEntity(new HttpEntityWrapper(sent.getEntity()) {
                 @Override
                 public void writeTo(OutputStream socket) throws IOException {
-                    OutputStream gathered = new BufferedOutputStream(socket, WRITE_BYTES);
+                    OutputStream gathered = new BufferedOutputStream(io.tidemark.core.Trace.paces() ? new java.io.FilterOutputStream(socket) {
+                        @Override
+                        public void write(byte[] bytes, int offset, int length) throws IOException {
+                            long wait;
+                            synchronized (LargeWrites.class) {
+                                long now = System.nanoTime();
+                                next = Math.max(next, now - 500_000) + length * 5L;
+                                wait = next - now;
+                            }
+                            java.util.concurrent.locks.LockSupport.parkNanos(wait);
+                            out.write(bytes, offset, length);
+                        }
+                    } : socket, WRITE_BYTES);
                     super.writeTo(gathered);
                     gathered.flush();
                 }

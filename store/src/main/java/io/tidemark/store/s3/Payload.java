@@ -22,6 +22,6 @@ record Payload(byte[] bytes, int length) {
     }
 
     void putAt(S3Client client, S3Address object) {
-        client.putObject(put -> put.bucket(object.bucket()).key(object.key()).checksumCRC32C(crc32c()), body());
+        io.tidemark.core.Trace.large(length, () -> client.putObject(put -> put.bucket(object.bucket()).key(object.key()).checksumCRC32C(crc32c()), body()));
     }
 }

@@ -125,7 +125,7 @@ final class S3Upload extends Upload {
         Payload payload = new Payload(buffer, filled);
         buffer = new byte[0];
         filled = 0;
-        parts.add(CompletableFuture.supplyAsync(() -> upload(id, number, payload), SENDERS));
+        parts.add(CompletableFuture.supplyAsync(() -> io.tidemark.core.Trace.large(payload.length(), () -> upload(id, number, payload)), SENDERS));
     }
 
     private CompletedPart upload(String id, int number, Payload payload) {

@@ -30,6 +30,11 @@ public final class SummedFile extends ForwardingStore {
         return new StoredFile(new SummedFile(file.store(), sums), file.location(), file.etag());
     }
 
+    /** What a read of this part takes from the store. */
+    public static Slice asRead(StoredFile file, Slice part) {
+        return file.store() instanceof SummedFile summed ? summed.sums.blocksOf(part) : part;
+    }
+
     /** The sums of a file that has a digest, or nothing if its pages have their own. */
     public static Optional<BlockSums> sumsOf(StoredFile file, ParquetSource source, Footer footer) {
         String location = source.storedSums();

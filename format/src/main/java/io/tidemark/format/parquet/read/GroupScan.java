@@ -128,6 +128,7 @@ final class GroupScan {
         return file.footer().groups().stream()
                 .flatMap(group -> leaves.stream().map(leaf -> group.chunks().get(leaf.index())))
                 .map(chunk -> new Slice(file.stored().location(), chunk.start(), chunk.length()))
+                .map(chunk -> io.tidemark.core.Trace.variant > 0 ? io.tidemark.format.parquet.identity.SummedFile.asRead(file.stored(), chunk) : chunk)
                 .toList();
     }
 
