@@ -195,10 +195,10 @@ public final class SourceTable implements Destination, AutoCloseable {
 
     /** Deletes no file, so that writers hardly wait for it. */
     public synchronized void forgetBefore(long millis) {
-        table.expireSnapshots()
+        io.tidemark.core.Trace.span("forget", "", () -> { table.expireSnapshots()
                 .expireOlderThan(millis)
                 .cleanupLevel(CleanupLevel.NONE)
-                .commit();
+                .commit(); return true; });
         committed = current();
     }
 
@@ -268,7 +268,7 @@ public final class SourceTable implements Destination, AutoCloseable {
             update.scanManifestsWith(CALLING_THREAD);
             update.writeManifestsWith(CALLING_THREAD, 1);
         }
-        update.commit();
+        io.tidemark.core.Trace.span("locked", "", () -> { update.commit(); return true; });
         Snapshot snapshot = table.currentSnapshot();
         snapshotsByInstant.put(snapshot.sequenceNumber(), snapshot);
         instantsBySnapshot.put(snapshot.snapshotId(), snapshot.sequenceNumber());

@@ -34,6 +34,7 @@ final class Alternation {
     Rise.Cycle cycle(Duration idleLength, Supplier<List<Window>> treatment) {
         trial.idle(MARGIN);
         Window idle = stolenWhileIdle.during(() -> trial.idle(idleLength));
+        io.tidemark.core.Trace.note("idle", "", idle.fromNanos(), 0, 0);
         trial.idle(MARGIN.dividedBy(2));
         cycles.add(new Rise.Cycle(idle, stolenWhileTreated.during(treatment)));
         return cycles.getLast();

@@ -253,6 +253,7 @@ public final class CustomerJob implements AutoCloseable {
         Step builds = buildMeter.read();
         Step job = meter.read();
         Window duringJob = Window.since(start);
+        io.tidemark.core.Trace.note("job", "", start, 0, 0);
         boolean outlasted = !stopping.isDone();
         // A run at full size takes long and may not end, so each figure is shown once it is known.
         show(Result.describe("both", job));

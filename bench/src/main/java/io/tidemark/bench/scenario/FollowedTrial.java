@@ -26,6 +26,7 @@ public final class FollowedTrial {
         try (SourceTable source = new SourceTable(
                 lake, workload, ImitatedS3.CATALOG, rig.catalog().uri())) {
             source.mergeManifestsInSmallSteps();
+            if (System.getenv("ONE_THREAD") != null) source.commitOnOneThread();
             long start = System.nanoTime();
             Table table = rig.client().follow("shipments", ImitatedS3.CATALOG, source.name(), settings.retention());
             Ledger ledger = new Ledger(SourceTable.FIRST_INSTANT);

@@ -110,6 +110,7 @@ final class IndexBuild {
             showProgress(indexes);
         } while (!ready(indexes));
         Window window = Window.since(startNanos);
+        io.tidemark.core.Trace.note("building", "", startNanos, 0, 0);
         Usage usage = meter.read();
         long rows = sum(indexes, "rows_total");
         long sorted = indexes.stream()

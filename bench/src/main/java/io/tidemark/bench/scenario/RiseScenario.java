@@ -73,7 +73,7 @@ public record RiseScenario(
     /** These come last, so that the first build of young processes is one that commits feel. */
     private static List<IndexBuild.Result> quietBuilds(Trial trial) {
         if (trial.get("").hasNonNull("follows")) {
-            trial.idle(FollowedTrial.UNTIL_QUIET);
+            trial.idle(System.getenv("NO_QUIET") != null ? Duration.ZERO : FollowedTrial.UNTIL_QUIET);
         } else {
             // Upkeep that ingest has left would slow them.
             trial.post("/compact");

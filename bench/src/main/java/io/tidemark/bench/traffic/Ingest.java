@@ -93,14 +93,16 @@ public final class Ingest {
 
     private void write(int batch, long dueNanos) {
         begun.incrementAndGet();
-        LongSupplier commit = upload(batch);
+        String who = workload.traffic().unaware(batch) ? "unaware" : "aware";
+        LongSupplier commit = io.tidemark.core.Trace.span("upload", who, () -> upload(batch));
         boolean held = workload.traffic().heldBack(batch);
         if (held) {
             scheduler.awaitDone(stopping, workload.traffic().hold());
         }
         long called = System.nanoTime();
-        commit(batch, commit);
+        io.tidemark.core.Trace.span("call", who, () -> commit(batch, commit));
         if (!held) {
+            io.tidemark.core.Trace.note("write", who, dueNanos, 0, 0);
             commitCalls.add(called);
             writes.add(dueNanos);
         }

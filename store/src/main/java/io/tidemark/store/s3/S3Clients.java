@@ -55,7 +55,7 @@ final class S3Clients {
                             .retryStrategy(retries())
                             .addExecutionInterceptor(new DropRefusedConnection())
                             .addExecutionInterceptor(new Refusals())
-                            .addExecutionInterceptor(kind)
+                            .addExecutionInterceptor(kind).addExecutionInterceptor(new Traced())
                             .addExecutionInterceptor(new CheckReplies());
                     Optional.ofNullable(place.encryption()).ifPresent(configuration::addExecutionInterceptor);
                 });

@@ -33,8 +33,22 @@ public final class DelayedStore extends ForwardingStore {
 
     @Override
     protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+        long start = System.nanoTime();
+        LAST.set("");
         scheduler.sleep(Duration.ofNanos(
                 (long) (medianNanos * Math.exp(sigma * scheduler.random().nextGaussian()))));
-        return request.get();
+        try {
+            return request.get();
+        } finally {
+            io.tidemark.core.Trace.note("D" + kind, LAST.get(), start, 0, 0);
+        }
+    }
+
+    private static final ThreadLocal<String> LAST = new ThreadLocal<>();
+
+    @Override
+    protected ObjectStore holder(String location) {
+        LAST.set(location);
+        return inner;
     }
 }

@@ -232,6 +232,8 @@ public final class Sequencer implements AutoCloseable {
                     completion,
                     new CompletableFuture<>()));
         }
+        long submitted = System.nanoTime();
+        var unused = requests.getFirst().reply().whenComplete((_, _) -> io.tidemark.core.Trace.note("submit", together.getFirst().getClass().getSimpleName(), submitted, patience.toMillis(), 0));
         enqueue(requests, patience);
         return requests.stream().map(Request::reply).toList();
     }
@@ -431,6 +433,7 @@ public final class Sequencer implements AutoCloseable {
                         requests.getFirst().encoded(),
                         state);
         writingSinceNanos = OptionalLong.empty();
+        io.tidemark.core.Trace.note("slot", requests.stream().map(r -> r.change().getClass().getSimpleName()).distinct().sorted().collect(Collectors.joining("+")), startNanos, 0, 0);
         if (durable) {
             Duration lockTime = scheduler.since(startNanos);
             replies.forEach(reply -> reply.send(lockTime));
