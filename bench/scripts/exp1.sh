@@ -10,5 +10,5 @@ case $RUN in
 3) customer; show N steps,requests,load ;;
 4) customer; show W steps,requests,load ;;
 5) PIN="taskset -c 24-30" customer; show D steps,log,load ;;
-6) cat $D/touch; show Wgc steps,requests; show Npre steps,requests; show F1 load ;;
+6) PIN="taskset -c 24-30" customer; cat $D/touch; show Wgc steps,requests; show Npre steps,requests; show F1 load ;;
 esac 2>&1 | tail -c 1990
