@@ -269,7 +269,9 @@ final class TakeoverPolicy {
         Scheduler scheduler = host.node().scheduler();
         boolean overdue = !vacant && isOutOfPatience(Duration.ZERO);
         boolean givesWay = overdue && (isOffered() || letTheLogStop(leader));
+        long looked = System.nanoTime();
         Head end = timeline.freshAndWhole();
+        io.tidemark.core.Trace.note("look", "", looked, 0, 0);
         boolean busy = end.slot() > slotLastSeen;
         if (busy) {
             grewNanos = scheduler.nanoTime();
@@ -282,7 +284,12 @@ final class TakeoverPolicy {
                 || isDeposed(end.state())
                 || ((vacant || silent) && end.state().leader().equals(leader));
         if (due && host.candidacy().stands() && !end.state().header().dropped()) {
-            lead(fence(end));
+            long t0 = System.nanoTime();
+            Sequencer won = fence(end);
+            io.tidemark.core.Trace.note("fence", "", t0, 0, 0);
+            long t1 = System.nanoTime();
+            lead(won);
+            io.tidemark.core.Trace.note("lead", "", t1, 0, 0);
             synchronized (this) {
                 unansweredTakeovers += vacant || handedOver ? 0 : 1;
             }
