@@ -46,6 +46,15 @@ The same with `--no-worker --lookup-seconds 300` and the standard rate of commit
 `bench tables --servers 2` on a folder, at faa75eaed. Idle, the nodes took 0.17 cores and 167 requests a second to the catalog, as in the manual's run.
 The busy phases say nothing of the product's pace, since builds and tests shared the cores and they need about two. They do show an overloaded server. Indexing lagged by up to 336 s, a server had 2,811 threads, and 11 commits were still not indexed two minutes after the last, which fails the benchmark. It then read all 5,000 tables, and no read was stale or wrong. This wants a run on quiet cores.
 
+Two more runs were made on 87128ad1f, and both passed with no wrong read. On four cores of a busy machine the nodes took 3.3 of them, and a busy table was indexed in 32 s at p99. Then that commit and ef6a044d ran at the same time, once, on seven cores each:
+
+| | Idle cores | Busy cores | After a kill | A busy table is indexed, p99 | A read, p50 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| ef6a044d | 0.23 | 2.4 | 2.1 | 1.7 s | 39 ms |
+| 87128ad1f | 0.24 | 3.0 | 2.7 | 2.0 s | 31 ms |
+
+Their requests were within 2% of each other when busy. So busy tables now take about a quarter more CPU, where they were meant to cost no more. We have not profiled that.
+
 ## Not run again
 
 A catalog of 200 ms and five minutes with no worker have [earlier runs](../decisions/reads-ahead-of-the-follower.md#measured), and Delta at 67 commits a second is in the manual. Twenty minutes at 120,000 keys a second were not repeated after [the fix of cleanup](../bugs/a-long-job-kept-all-garbage.md), so only tests show its effect.
