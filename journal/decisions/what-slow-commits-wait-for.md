@@ -55,3 +55,5 @@ An overdue write now ends nothing. On 40 files and two cores, in one run each:
 The source's commits had taken up to 4.5 s in `bench customer`, and we had blamed the builds. With a head start of 25 s, their calls took up to 976 ms at the median of three seconds **before the table was followed**.
 Iceberg's library sleeps 10 ms whenever it waits for its pool, which fits the 105 ms that a commit took, with a build or without. The benchmark's writers take turns, one every 150 ms, so each merge of manifests, expiry or compaction left a queue for seconds.
 That benchmark's commits now use no pool. `bench rise --follow` keeps the library's defaults.
+
+A later trace found [bursts at a small store](bursts-at-a-small-store.md), which are why `EndpointLimit` has a ceiling there.
