@@ -22,6 +22,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 **Decisions**
 
 - [Builds raised commit p99 on one machine](decisions/builds-raised-commit-p99.md)
+- [Bursts at a small store](decisions/bursts-at-a-small-store.md)
 - [Closing beside large commits](decisions/closing-beside-large-commits.md)
 - [Compaction across a plan](decisions/compaction-across-a-plan.md)
 - [Covering entries by field](decisions/covering-entries-by-field.md)

@@ -86,6 +86,8 @@ The machine's memory had been touched once beforehand, and its host took under 0
 The delayed table's went from 1.8 to 2.2 though the ceiling does not reach it, so not all of the difference is the ceiling's. The versions did not run by turns.
 The ceiling should probably hold only where a followed table's writers are. A worker is not told that today.
 
+We weighed taking it out before the release, and kept it. The commit p99 is a promise and the build's time a goal, most users follow a table, and that set-up had risen by 31% or more in every series without it. On 16 cores [the main job's builds](../runs/the-main-job-of-0.6.md#narrow-rows) took as long with it as 0.5.0's.
+
 ## Wrong guesses
 
 - **"Iceberg's library sleeps 10 ms at a time, which magnifies small delays."** With its work on one thread the idle p99 fell from 124 to 71 ms, and the rise grew from 14 to 57%. Those sleeps make the set-up milder. It was left as it was, so that figures compare, and **quicker writers can see a larger rise than the manual's.**
