@@ -113,3 +113,9 @@ With S3's delay the rise is at the log. A build writes about six slots of its ow
 The records of lock times could ride with a commit. That was not tried.
 
 Cleanup reads both copies of each unsettled key set, eight at a time. That burst is among the slowest writes of an own table, with a build or without.
+
+## The failover check gave no verdict
+
+It ran once on one MinIO in memory, with its own load and seed 8301. The code was 0985f8fac, which is 87128ad1f with the trace. The machine's 32 cores waited for their host for 23% of the time.
+A limit of 690 s that I had set ended the run before it judged its record, so no pause was measured. From 150 s on, at least two of the benchmark's lookups failed as cut short, which would have failed the check. The servers called the store slow twelve times, and gave up their tables twice.
+So [the pause of 5.0 s](../runs/commit-p99-with-the-log-by-terms.md#the-failover-check) is still unexplained. The check was not run on a folder.
