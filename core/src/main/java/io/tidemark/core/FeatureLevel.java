@@ -21,7 +21,7 @@ public final class FeatureLevel {
             "First upgrade every node to 0.5.0, with no --feature-level, and wait until the cluster is at feature level 5. Or stop all its nodes before you start this release.";
 
     /** The highest that this release can read. */
-    public static final int NEWEST = 6;
+    public static final int NEWEST = 7;
 
     private static final ClassValue<List<Field>> FIELDS = new ClassValue<>() {
         @Override
