@@ -3,6 +3,7 @@ package io.tidemark.engine.follow;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.SourceHeads;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -36,6 +37,7 @@ final class Continuity {
                 || !following.noted().equals(new Following.Notes(head.memory(), head.unreadable()))
                 || head.withExactPaths(state.header().level()).isPresent()
                 || isStale(Objects.requireNonNull(following.position()), head)
+                || endsOnTheWay(state, head)
                 || new NestedIncludes(state, head).any()) {
             return Optional.empty();
         }
@@ -54,6 +56,12 @@ final class Continuity {
     static boolean isStale(SourceSnapshot position, SourceHead head) {
         return position.id() != SourceSnapshot.NO_ID
                 && (head.mayHaveDroppedFiles(position) || !(head.stillHas(position) && head.bindsAsAt(position)));
+    }
+
+    /** Whether the source has been put back to an interim snapshot, which must then be recorded again as a head. */
+    static boolean endsOnTheWay(TableState state, SourceHead head) {
+        return SourceHeads.isOnTheWay(state.snapshots())
+                && new Lineage(head, state).pending().isEmpty();
     }
 
     private static boolean hasTodaysColumns(SourceSnapshot snapshot, SourceHead head) {

@@ -103,7 +103,10 @@ record Lineage(SourceHead head, SourceSnapshot position, long positionSinceMilli
             }
             logged = snapshot != null;
         }
-        return turns;
+        // PyIceberg logs each snapshot of a transaction, so the log does not tell where a commit ends.
+        return IntStream.range(0, turns.size())
+                .mapToObj(i -> turns.get(i).withInterim(i < turns.size() - 1))
+                .toList();
     }
 
     /** For a log that no longer has the position. The clock of its writer may have been ahead, so times alone would skip entries. */

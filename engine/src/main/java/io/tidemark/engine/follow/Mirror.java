@@ -76,7 +76,7 @@ final class Mirror {
     void reach(SourceHead head) {
         SourceSnapshot position = Objects.requireNonNull(position());
 
-        boolean stale = Continuity.isStale(position, head);
+        boolean stale = Continuity.isStale(position, head) || Continuity.endsOnTheWay(term.state(), head);
         List<Turn> pending = stale ? pendingFromPosition(head) : pendingAfter(head);
         if (stale || (outrun && !pending.isEmpty())) {
             resume(head, pending, Doubts.NONE);
@@ -118,7 +118,10 @@ final class Mirror {
     /** Follows the turns that reads may have named by an earlier head, if the present one no longer leads through them. */
     void keepNames(SourceHead earlier, SourceHead head) {
         List<Turn> named = Continuity.nameable(term.state(), earlier);
-        if (Continuity.nameable(term.state(), head).containsAll(named)) {
+        if (Continuity.nameable(term.state(), head).stream()
+                .map(Turn::next)
+                .toList()
+                .containsAll(named.stream().map(Turn::next).toList())) {
             return;
         }
         try {
@@ -225,7 +228,8 @@ final class Mirror {
         Snapshot last = term.state().snapshots().lastEntry().getValue();
         List<Turn> pending = pendingAfter(head);
         (pending.isEmpty() ? Optional.of(head.current()) : head.find(last.id()))
-                .ifPresent(again -> pending.addFirst(new Turn(again, last.timeMillis(), false)));
+                .ifPresent(again -> pending.addFirst(
+                        new Turn(again, last.timeMillis(), false).withInterim(last.interim() && !pending.isEmpty())));
         return withTodaysTypes(head, pending);
     }
 

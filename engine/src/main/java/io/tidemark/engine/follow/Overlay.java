@@ -284,7 +284,8 @@ public final class Overlay {
         }
 
         private Optional<Step> stepOf(Turn turn, Key key, Evidence evidence) {
-            return PlainSteps.next(state, List.of(turn), List.of(evidence), rule, this)
+            // Another read's look may have ended at this step, and no read gets a state that stops short of its own.
+            return PlainSteps.next(state, List.of(turn.withInterim(false)), List.of(evidence), rule, this)
                     .filter(recording -> !bringsAFileBack(recording.change()))
                     .flatMap(recording -> hold(key, recording));
         }

@@ -80,6 +80,9 @@ final class Round {
                 new ArrayList<>(),
                 new ArrayList<>(),
                 steps.isEmpty() ? stagedPages : 0);
+        if (turn.interim() && before.header().level() >= SnapshotsFollowed.LEVEL_OF_HEADS) {
+            step = step.asInterim();
+        }
         steps.add(
                 before.header().level() >= SnapshotsFollowed.LEVEL_OF_TAILS
                         ? step.after(turn.distance(), turn.naming())

@@ -14,26 +14,32 @@ import org.jspecify.annotations.Nullable;
  * @param afterGap snapshots that the table lacks may have had their turns just before
  * @param distance from the turn before: see {@link SnapshotInstants}
  * @param naming null if the source does not count its commits
+ * @param interim the look has found a later turn, which may have come in the same commit
  */
 record Turn(
         SourceSnapshot snapshot,
         long sinceMillis,
         boolean afterGap,
         int distance,
-        @Nullable Naming naming) {
+        @Nullable Naming naming,
+        boolean interim) {
     private static final long UNKNOWN_ID = -2;
 
     Turn(SourceSnapshot snapshot, long sinceMillis, boolean afterGap) {
-        this(snapshot, sinceMillis, afterGap, SnapshotInstants.UNCOUNTED, null);
+        this(snapshot, sinceMillis, afterGap, SnapshotInstants.UNCOUNTED, null, false);
+    }
+
+    Turn withInterim(boolean isInterim) {
+        return new Turn(snapshot, sinceMillis, afterGap, distance, naming, isInterim);
     }
 
     Turn withGap() {
-        return new Turn(snapshot, sinceMillis, true, distance, naming).anew();
+        return new Turn(snapshot, sinceMillis, true, distance, naming, interim).anew();
     }
 
     /** For a turn whose files may get other ids than a read would give them. */
     Turn anew() {
-        return distance > 0 ? new Turn(snapshot, sinceMillis, afterGap, SnapshotInstants.ANEW, naming) : this;
+        return distance > 0 ? new Turn(snapshot, sinceMillis, afterGap, SnapshotInstants.ANEW, naming, interim) : this;
     }
 
     /** See {@link Naming#passed}. */
@@ -43,7 +49,8 @@ record Turn(
                 sinceMillis,
                 afterGap,
                 distance,
-                Objects.requireNonNull(naming).passing(commits));
+                Objects.requireNonNull(naming).passing(commits),
+                interim);
     }
 
     SnapshotInstants.Next next() {
@@ -61,7 +68,7 @@ record Turn(
                 ? Math.clamp(number - before, 1, Integer.MAX_VALUE)
                 : SnapshotInstants.ANEW;
         return number > 0
-                ? new Turn(snapshot, sinceMillis, afterGap, commits, Naming.of(head.identityOf(snapshot)))
+                ? new Turn(snapshot, sinceMillis, afterGap, commits, Naming.of(head.identityOf(snapshot)), interim)
                 : this;
     }
 

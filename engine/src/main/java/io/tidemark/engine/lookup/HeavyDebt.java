@@ -5,6 +5,7 @@ import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.SnapshotInstants;
+import io.tidemark.timeline.state.SourceHeads;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Map;
@@ -39,20 +40,23 @@ final class HeavyDebt {
         this.mostRowsToScan = SMALL_RUNS_OF_ROWS * smallRunRows;
     }
 
-    /** Pins a lookup of the latest instant to the last one before much debt that is yet to be read, if its lag allows that. */
+    /** Pins a lookup of the latest instant to the last head before much debt that is yet to be read, if its lag allows that. */
     ReadOptions avoidedBy(ReadOptions options, TableState state, long indexId) {
         if (options.maxLag().isZero()
                 || options.at() != null
                 || options.after() != null
-                || !(firstTooMany(state, indexId, state.instant(), DebtRuns::has) instanceof DataFile file)) {
+                || !(firstTooMany(state, indexId, SourceHeads.latest(state), DebtRuns::has) instanceof DataFile file)) {
             return options;
         }
-        long before = file.addedAt() - 1;
+        long head = source.headWithin(options.maxLag(), file.addedAt() - 1).orElse(0);
+        if (!state.snapshots().containsKey(head)) {
+            return options;
+        }
+        long before = Objects.requireNonNull(state.snapshots().higherKey(head)) - 1;
         boolean sameColumns = Objects.requireNonNull(state.following()).reuses().values().stream()
                 .allMatch(reuse -> reuse.noticedAt() <= before);
-        return sameColumns && before >= Math.max(state.horizon(), source.oldestInstantWithin(options.maxLag()))
-                ? options.withAt(SnapshotInstants.toRead(
-                        state, Objects.requireNonNull(state.snapshots().floorKey(before))))
+        return sameColumns && before >= state.horizon()
+                ? options.withAt(SnapshotInstants.toRead(state, head))
                 : options;
     }
 

@@ -10,6 +10,7 @@ import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.SourceHeads;
 import io.tidemark.timeline.state.StoredRun;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
@@ -100,7 +101,7 @@ final class NewsLoader {
                         && loaded.get() instanceof LoadedState last
                         && last.state() instanceof TableState earlier
                         && earlier.instant() < fresh.instant()
-                        && earlier.instant() >= Math.max(fresh.horizon(), source.oldestInstantWithin(lag))
+                        && SourceHeads.latest(earlier) >= Math.max(fresh.horizon(), source.oldestInstantWithin(lag))
                         && earlier.header().equals(fresh.header())
                         && earlier.findIndex(index)
                                 .filter(Index::ready)

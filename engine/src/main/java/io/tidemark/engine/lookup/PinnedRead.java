@@ -13,6 +13,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.SnapshotInstants;
+import io.tidemark.timeline.state.SourceHeads;
 import io.tidemark.timeline.state.TableState;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -46,7 +47,7 @@ public final class PinnedRead {
         this.reader = reader;
         this.state = state;
         this.options = options;
-        long instant = Objects.requireNonNullElse(options.namedInstant(), state.instant());
+        long instant = Objects.requireNonNullElse(options.namedInstant(), SourceHeads.latest(state));
         state.checkReadable(instant);
         this.first = PageToken.first(state, instant, 0, false);
         this.trace = ReadTrace.ofQuery(options.explain());

@@ -25,6 +25,7 @@ import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.SnapshotInstants;
+import io.tidemark.timeline.state.SourceHeads;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Collection;
@@ -503,12 +504,13 @@ public final class TableReader {
     private Verification verifyOnce(String indexName, @Nullable Long at) {
         return source.whilePinned((state, goesNoFurther) -> {
             long indexId = ready(state.index(indexName)).id();
-            long instant = at == null ? state.instant() : SnapshotInstants.resolveRows(state, at);
+            long instant = at == null ? SourceHeads.latest(state) : SnapshotInstants.resolveRows(state, at);
             state.checkReadable(instant);
             TableState settled = source.surveyors(state) == null ? state : views.settled(state, instant, true);
             // The first round after a build can outlast the retention. The next has less to do.
             while (at == null && instant < settled.horizon()) {
-                instant = settled.instant();
+                instant = SourceHeads.latest(settled);
+                settled.checkReadable(instant);
                 settled = views.settled(settled, instant, true);
             }
             goesNoFurther.accept(settled);
@@ -742,7 +744,7 @@ public final class TableReader {
         Long at = options.at();
         PageToken start = options.after() instanceof String page
                 ? PageToken.parse(page)
-                : PageToken.first(state, at == null ? state.instant() : at, query, inIndexOrder);
+                : PageToken.first(state, at == null ? SourceHeads.latest(state) : at, query, inIndexOrder);
         // Where the order is free, it stays that of the first page.
         boolean reordered = options.order() != ReadOptions.Order.CHEAPEST && inIndexOrder != (start.lastKey() != null);
         if (start.query() != query || reordered || (at != null && at != start.instant())) {

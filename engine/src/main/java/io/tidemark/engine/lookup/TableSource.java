@@ -8,6 +8,7 @@ import io.tidemark.format.tail.FreshHashes;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +100,11 @@ public interface TableSource {
     /** The oldest instant that is known to have all the commits which a followed table's source had acknowledged that long ago. */
     default long oldestInstantWithin(Duration lag) {
         return Long.MAX_VALUE;
+    }
+
+    /** The instant of the last snapshot, up to some instant, that a look within that lag has found as the source's current one. */
+    default OptionalLong headWithin(Duration lag, long through) {
+        return OptionalLong.empty();
     }
 
     /** Compares an instant of a followed table with its source, and gives what that adds to a verification. */

@@ -142,8 +142,13 @@ final class TableViews {
         if (keys == null) {
             return null;
         }
-        for (TailCommit commit : commits.between(Math.max(after, recorded), through)) {
-            keys = keys.plus(keysOfUnrecorded(commit));
+        if (recorded < through) {
+            // The shared tail may have gone on by now, with other commits than this state's.
+            keys = keys.continuedAfter(
+                    lastRecorded,
+                    commits.between(Math.max(after, recorded), through).stream()
+                            .map(this::keysOfUnrecorded)
+                            .toList());
         }
         return new TailSearch(keys, through, readers.keySets(), readers.scheduler());
     }

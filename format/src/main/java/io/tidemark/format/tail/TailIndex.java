@@ -17,15 +17,30 @@ public final class TailIndex {
     private final List<TailSegment> segments;
     private final @Nullable HashFilter filter;
 
+    /** The first so many segments count only up to the {@link #cut}. */
+    private final int cutSegments;
+
+    private final WriteOrder cut;
+
     TailIndex(List<TailSegment> segments, @Nullable HashFilter filter) {
+        this(segments, filter, 0, WriteOrder.endOf(0));
+    }
+
+    private TailIndex(List<TailSegment> segments, @Nullable HashFilter filter, int cutSegments, WriteOrder cut) {
+        this.cutSegments = cutSegments;
+        this.cut = cut;
         this.segments = List.copyOf(segments);
         this.filter = filter;
     }
 
-    /** With the commits of another, which all come later. */
-    public TailIndex plus(TailIndex later) {
+    /** This one's commits up to an instant, and then those of the others, which all come after it. This one may have others there. */
+    public TailIndex continuedAfter(long instant, List<TailIndex> later) {
         return new TailIndex(
-                Stream.concat(segments.stream(), later.segments.stream()).toList(), null);
+                Stream.concat(segments.stream(), later.stream().flatMap(tail -> tail.segments.stream()))
+                        .toList(),
+                null,
+                segments.size(),
+                WriteOrder.endOf(instant));
     }
 
     /** The same tail with 2 more bytes a key, which turn most misses into one memory access. For bulk probing. */
@@ -35,7 +50,7 @@ public final class TailIndex {
         }
         HashFilter all = TailSegment.newFilter(keys());
         segments.forEach(segment -> segment.forEachHash(strides, all::add));
-        return new TailIndex(segments, all);
+        return new TailIndex(segments, all, cutSegments, cut);
     }
 
     public boolean mayContain(long hash) {
@@ -51,13 +66,15 @@ public final class TailIndex {
 
     /** The earliest write with this hash that lies after one place and not after another. */
     public @Nullable TailEntry first(long hash, WriteOrder after, WriteOrder through) {
-        for (TailSegment segment : segments) {
-            TailEntry entry = overlaps(segment, after, through) ? segment.firstAfter(hash, after) : null;
+        for (int i = 0; i < segments.size(); i++) {
+            TailSegment segment = segments.get(i);
+            WriteOrder end = endIn(i, through);
+            TailEntry entry = overlaps(segment, after, end) ? segment.firstAfter(hash, after) : null;
             while (entry != null && entry.ignored()) {
                 entry = segment.firstAfter(hash, entry.order());
             }
-            if (entry != null) {
-                return entry.order().compareTo(through) <= 0 ? entry : null;
+            if (entry != null && entry.order().compareTo(end) <= 0) {
+                return entry;
             }
         }
         return null;
@@ -78,7 +95,8 @@ public final class TailIndex {
     public @Nullable TailEntry last(long hash, WriteOrder after, WriteOrder through) {
         for (int i = segments.size() - 1; i >= 0; i--) {
             TailSegment segment = segments.get(i);
-            TailEntry entry = overlaps(segment, after, through) ? segment.lastThrough(hash, through) : null;
+            WriteOrder end = endIn(i, through);
+            TailEntry entry = overlaps(segment, after, end) ? segment.lastThrough(hash, end) : null;
             while (entry != null && entry.ignored()) {
                 entry = segment.lastThrough(hash, entry.order().previous());
             }
@@ -104,6 +122,10 @@ public final class TailIndex {
 
     List<TailSegment> segments() {
         return segments;
+    }
+
+    private WriteOrder endIn(int segment, WriteOrder through) {
+        return segment < cutSegments && cut.compareTo(through) < 0 ? cut : through;
     }
 
     private static boolean overlaps(TailSegment segment, WriteOrder after, WriteOrder through) {

@@ -21,9 +21,9 @@ import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.SourceHeads;
 import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.SourceSnapshot;
-import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -49,15 +49,17 @@ record FollowRoutes(NodeContext context, Server server, SourceDirectory sources)
     }
 
     /** What a followed table's description says about its source. */
-    static ObjectNode view(TableHeader header, Following following, Optional<Duration> lag) {
-        SourceSnapshot position = following.position();
+    static ObjectNode view(TableState table, Following following, Optional<Duration> lag) {
+        Long head = Optional.ofNullable(table.snapshots().floorEntry(SourceHeads.latest(table)))
+                .map(last -> last.getValue().id())
+                .filter(id -> id != SourceSnapshot.NO_ID)
+                .orElse(null);
         SourceName source = following.source();
         ObjectNode named = source.delta()
                 ? Json.object().put("delta", source.table())
                 : Json.object().put("catalog", source.catalog()).put("source", source.table());
-        HeaderNote.PARTITION_ZONE.in(header).ifPresent(zone -> named.put("zone", zone));
-        return named.put(
-                        "snapshot_id", position == null || position.id() == SourceSnapshot.NO_ID ? null : position.id())
+        HeaderNote.PARTITION_ZONE.in(table.header()).ifPresent(zone -> named.put("zone", zone));
+        return named.put("snapshot_id", head)
                 .put("lag_seconds", lag.map(time -> time.toMillis() / 1000.0).orElse(null))
                 .put("problem", following.problem());
     }

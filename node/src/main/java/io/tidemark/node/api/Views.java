@@ -70,8 +70,7 @@ record Views(Server server, boolean hasWorkers) {
         if (table.following() instanceof Following following) {
             view.set(
                     "follows",
-                    FollowRoutes.view(
-                            table.header(), following, server.source(table).lag()));
+                    FollowRoutes.view(table, following, server.source(table).lag()));
         }
         if (server.restoredInstant() > 0) {
             view.put("restored_instant", server.restoredInstant());

@@ -37,6 +37,7 @@ import io.tidemark.simulation.world.Violation;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.SourceHeads;
 import io.tidemark.timeline.state.TableState;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
@@ -387,7 +388,9 @@ public final class Client {
         return isOfMainTable() ? server.reader(Cluster.TABLE) : server.reader(oracle.state());
     }
 
-    private void checkFresh(long floor, long instant) {
+    private void checkFresh(long acknowledged, long instant) {
+        // A record may end in the middle of a source's commit.
+        long floor = SourceHeads.lastInstantThrough(oracle.stateAt(acknowledged), acknowledged);
         Violation.unless(
                 instant >= floor,
                 () -> "A read of the latest instant gave " + instant + ", after " + floor + " was acknowledged");

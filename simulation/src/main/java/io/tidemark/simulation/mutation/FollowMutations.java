@@ -22,6 +22,30 @@ final class FollowMutations {
                             "noteCaughtUp(instant, start);",
                             "noteCaughtUp(instant, Moment.now(scheduler));")),
             new Mutation(
+                            "follow-heads",
+                            "The latest state is one that the source has shown as its current one",
+                            "Take the last one that the log has",
+                            new Edit(
+                                    "SourceHeads",
+                                    "return lastInstantThrough(state, state.instant());",
+                                    "return state.instant();"))
+                    .shownBy("SourceTransactionsTest"),
+            new Mutation(
+                            "follow-one-time",
+                            "A time that is noted in the middle of a source's commit does not part its snapshots",
+                            "Move the later ones past it",
+                            new Edit("SnapshotsFollowed", "&& !SourceHeads.isOnTheWay(draft.snapshots)", ""))
+                    .shownBy("SourceTransactionsTest"),
+            new Mutation(
+                            "follow-debt-head",
+                            "A lookup that avoids much debt goes back to a head",
+                            "Go back by one snapshot",
+                            new Edit(
+                                    "HeavyDebt",
+                                    "source.headWithin(options.maxLag(), file.addedAt() - 1).orElse(0)",
+                                    "state.snapshots().floorKey(file.addedAt() - 1)"))
+                    .shownBy("HeavyDebtTest#aLookupWithALagGoesBack*"),
+            new Mutation(
                     "resting-mark",
                     "A read does without the sequencer only if the source has the mark that the table rests with",
                     "Take any look for that",

@@ -117,6 +117,19 @@ final class UnrecordedMutations {
                                     "TableViews", "recorded = state.recordedThrough();", "recorded = state.instant();"))
                     .shownBy(PASSED),
             new Mutation(
+                            "unrecorded-cut",
+                            "A state with unrecorded snapshots uses the shared tail only as far as its own log",
+                            "Use all that is before its instant",
+                            new Edit(
+                                    "TableViews",
+                                    "continuedAfter( lastRecorded,",
+                                    "continuedAfter(Long.MAX_VALUE >> 8,"),
+                            new Edit(
+                                    "TailIndex",
+                                    "entry != null && entry.order().compareTo(end) <= 0) { return entry;",
+                                    "entry != null) { return entry.order().compareTo(end) <= 0 ? entry : null;"))
+                    .shownBy("UnrecordedSnapshotsTest#aQueryOfOneThatIsNever*"),
+            new Mutation(
                             "unrecorded-lag",
                             "A read that accepts a lag counts it from when the last look began",
                             "Count it from when the snapshots had been read",

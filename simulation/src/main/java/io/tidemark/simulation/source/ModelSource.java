@@ -22,15 +22,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +67,11 @@ public final class ModelSource {
     private final Map<Long, Version> everCommitted = new TreeMap<>();
     private final Map<Long, Version> retained = new TreeMap<>();
     private final List<Version> everCurrent = new ArrayList<>();
+
+    /** By their places in that, the snapshots that a commit has brought beneath another. */
+    private final NavigableSet<Integer> neverShown = new TreeSet<>();
+
+    private final Set<Integer> unlogged = new HashSet<>();
     private final NavigableMap<Long, Integer> placeByNanos = new TreeMap<>(Map.of(Long.MIN_VALUE, 0));
     private final LongSupplier nanos;
     private final Map<String, Long> commitByLocation = new HashMap<>();
@@ -72,6 +80,7 @@ public final class ModelSource {
     private final Set<Scheduler> refused = new HashSet<>();
     private final Map<Scheduler, Duration> lateAnswers = new HashMap<>();
     private final Map<Scheduler, Duration> stalls = new HashMap<>();
+    private final Set<Long> heldBack = new HashSet<>();
     private long looks;
     private boolean away;
     private boolean delta;
@@ -92,9 +101,33 @@ public final class ModelSource {
                 .toList();
     }
 
-    /** The ids of the snapshots that have been current, in turn. */
+    /** The ids of the snapshots that have been on the main branch, in turn. */
     public List<Long> history() {
         return everCurrent.stream().map(version -> version.snapshot.id()).toList();
+    }
+
+    /** Those of them, from a place on, that its own readers could see as the current one. */
+    public List<Long> headsFrom(int place) {
+        return IntStream.range(place, everCurrent.size())
+                .filter(turn -> !neverShown.contains(turn))
+                .mapToObj(turn -> everCurrent.get(turn).snapshot.id())
+                .toList();
+    }
+
+    /**
+     * Makes one commit of all that these steps write. They must not wait.
+     *
+     * @param logsEach as PyIceberg does. Iceberg's Java library logs only the last.
+     */
+    public void atOnce(boolean logsEach, Runnable steps) {
+        int first = everCurrent.size();
+        steps.run();
+        for (int place = first; place < everCurrent.size() - 1; place++) {
+            neverShown.add(place);
+            if (!logsEach) {
+                unlogged.add(place);
+            }
+        }
     }
 
     /** Where in the {@link #history} the snapshot is that was current that long ago. */
@@ -148,7 +181,7 @@ public final class ModelSource {
         counts = false;
     }
 
-    boolean isDelta() {
+    public boolean isDelta() {
         return delta;
     }
 
@@ -184,6 +217,16 @@ public final class ModelSource {
     /** That process's next read of what a snapshot has changed hangs for this long. */
     public void stallNextRead(Scheduler process, Duration time) {
         stalls.put(process, time);
+    }
+
+    /** Nobody can read what that snapshot has changed, until the step that this returns. */
+    public Runnable holdBack(long snapshotId) {
+        heldBack.add(snapshotId);
+        return () -> heldBack.remove(snapshotId);
+    }
+
+    boolean holdsBack(long snapshotId) {
+        return heldBack.contains(snapshotId);
     }
 
     Optional<Duration> takeDelayOfAnswer(Scheduler process) {
@@ -256,6 +299,8 @@ public final class ModelSource {
                 .subList(everCurrent.lastIndexOf(backup) + 1, everCurrent.size())
                 .clear();
         placeByNanos.values().removeIf(place -> place >= everCurrent.size());
+        neverShown.tailSet(everCurrent.size() - 1).clear();
+        unlogged.retainAll(neverShown);
         retained.values().removeIf(version -> version.sequence > backup.sequence);
     }
 
@@ -322,6 +367,9 @@ public final class ModelSource {
         List<SourceHead.Logged> log = new ArrayList<>();
         for (int turn = 0; turn < everCurrent.size(); turn++) {
             long id = everCurrent.get(turn).snapshot.id();
+            if (unlogged.contains(turn)) {
+                continue;
+            }
             if (retained.containsKey(id) || turn == everCurrent.size() - 1) {
                 log.add(new SourceHead.Logged(id, turn));
             } else {

@@ -21,6 +21,7 @@ import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.SourceSnapshot;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -77,6 +78,9 @@ public record ModelSources(ModelSource source, Scheduler process, Dice dice) imp
             @Override
             public Optional<Difference> changes(SourceSnapshot from, SourceSnapshot to, int most) {
                 source.takeStall(process).ifPresent(process::sleep);
+                while (source.holdsBack(to.id())) {
+                    process.sleep(Duration.ofMillis(200));
+                }
                 // A Delta commit can be followed though the one before has been cleaned away.
                 List<SourceFile> before = source.isDelta() ? source.filesOf(from.id()) : filesAt(from.listing());
                 List<SourceFile> after = filesAt(to.listing());

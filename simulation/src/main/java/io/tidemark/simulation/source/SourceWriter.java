@@ -86,6 +86,29 @@ public final class SourceWriter {
         world.note(() -> "the source is at " + source.current().snapshot());
     }
 
+    /** One commit of several snapshots, which often begins as an overwrite does. */
+    public void transaction() {
+        source.atOnce(dice.nextBoolean(), () -> {
+            if (dice.nextBoolean()) {
+                removeAllFiles();
+            }
+            for (int left = dice.between(2, 3); left > 0; left--) {
+                List<SourceFile> data =
+                        source.current().files().filter(SourceFile::holdsRows).toList();
+                sequence++;
+                switch (data.isEmpty() ? 0 : dice.nextInt(5)) {
+                    case 0 -> write(false);
+                    case 1 -> write(true);
+                    case 2 -> deletePositions(data);
+                    case 3 -> dropSpentDeletes(data);
+                    default -> copyOnWrite(dice.oneOf(data));
+                }
+            }
+        });
+        world.note(
+                () -> "a transaction brings the source to " + source.current().snapshot());
+    }
+
     /** Appends, and returns the step that rolls that back. */
     public Runnable appendForNow() {
         Version before = source.current();

@@ -16,6 +16,7 @@ import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.World;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.Retention;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -265,6 +266,10 @@ public final class RandomRun {
                 new UnrecordedReads(cluster, owner).readWhatIsTakenBack(writer);
             } else if (dice.chance(0.1)) {
                 new UnrecordedReads(cluster, owner).readWhatLosesItsPast(writer);
+            } else if (!source.isDelta()
+                    && cluster.oracle().state().header().level() >= SnapshotsFollowed.LEVEL_OF_HEADS
+                    && dice.chance(0.3)) {
+                writer.transaction();
             } else {
                 writer.step();
             }

@@ -246,7 +246,7 @@ final class SourceReads {
             server.source(Cluster.TABLE).catchUpWithin(maxLag);
             return scan(server, ReadOptions.LATEST.withMaxLag(maxLag));
         });
-        check(reply, source.history().subList(oldest, source.history().size()));
+        check(reply, source.headsFrom(oldest));
     }
 
     private static Reply scan(Server server, ReadOptions options) {

@@ -107,8 +107,7 @@ final class UnrecordedReads {
         try {
             first = ask(question, options.withMaxLag(maxLag));
             long snapshot = first.snapshot;
-            List<Long> allowed =
-                    source.history().subList(oldest, source.history().size());
+            List<Long> allowed = source.headsFrom(oldest);
             Violation.unless(
                     allowed.contains(snapshot),
                     () -> "A read gave the source's snapshot " + snapshot + ", and not one of " + allowed);

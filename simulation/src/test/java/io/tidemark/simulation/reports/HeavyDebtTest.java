@@ -28,13 +28,14 @@ class HeavyDebtTest {
 
     private int nextId;
     private int rowsOfLaterFiles = 1000;
+    private boolean overwrites;
 
     @Test
     void aLookupWithALagReadsAnEarlierSnapshotUntilThatIsTooOld() {
         tell((story, release) -> {
             Count early = count(story, LAG);
-            assertThat(early.count()).isEqualTo(200);
-            assertThat(early.stats().filesScanned()).isOne();
+            assertThat(early.count()).isEqualTo(100);
+            assertThat(early.stats().filesScanned()).isZero();
             story.client.process().sleep(LAG);
             release.run();
             assertThat(count(story, LAG).count()).isEqualTo(nextId);
@@ -42,9 +43,15 @@ class HeavyDebtTest {
     }
 
     @Test
+    void aLookupWithALagGoesBackToNoSnapshotInsideAnOverwrite() {
+        overwrites = true;
+        tell((story, _) -> assertThat(count(story, LAG).count()).isEqualTo(100));
+    }
+
+    @Test
     void timeThatOnlyTheWallClockHasCountedIsPartOfTheLag() {
         tell((story, _) -> {
-            assertThat(count(story, LAG).count()).isEqualTo(200);
+            assertThat(count(story, LAG).count()).isEqualTo(100);
             story.cluster.servers().getFirst().process().stopClocksFor(LAG, Duration.ZERO);
             story.client.process().sleep(LAG.plusMillis(1));
             assertThat(count(story, LAG).count()).isEqualTo(nextId);
@@ -101,7 +108,13 @@ class HeavyDebtTest {
                     .limit(32)
                     .toList();
             Runnable release = () -> holds.forEach(Hold::release);
-            IntStream.range(0, FILES).forEach(_ -> writer.appendForNow());
+            story.cluster.source().atOnce(true, () -> {
+                if (overwrites) {
+                    writer.removeAllFiles();
+                    nextId = 200;
+                }
+                IntStream.range(0, FILES).forEach(_ -> writer.appendForNow());
+            });
             story.client.execute(new FollowCommand.CatchUp());
             // A read with a lag would not look for the records of that.
             story.client.table();

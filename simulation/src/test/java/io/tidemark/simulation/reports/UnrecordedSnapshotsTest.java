@@ -15,8 +15,10 @@ import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.command.ReadPin;
+import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.Count;
+import io.tidemark.engine.lookup.PinnedRead;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.source.SourceHead;
@@ -44,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,6 +107,38 @@ class UnrecordedSnapshotsTest {
             assertThat(idsIn(gone)).containsExactly("b", "c", "d");
             assertThat(idsIn(read(reader, FRESH))).containsExactly("a", "c");
             assertExpired(gone.instant());
+        });
+    }
+
+    @Test
+    void aQueryOfOneThatIsNeverRecordedKeepsItsDeletesThoughTheLogGetsTheSameKeys() {
+        tell(() -> {
+            worker.close();
+            writer.deleteEverywhere(List.of("z"));
+            awaitFollower();
+            read(reader, FRESH);
+            source.blind(sequencer.context().scheduler(), Duration.ofSeconds(3));
+            turns.user().sleep(Duration.ofSeconds(1));
+            writer.deleteEverywhere(List.of("a"));
+            Function<PinnedRead, Answer> slowQuery = pinned -> {
+                writer.deleteEverywhere(List.of("y"));
+                source.expireAllBut(1);
+                turns.startWorker(2);
+                for (int commit = 0; commit < 2; commit++) {
+                    reader.server().execute("t", new FollowCommand.CatchUp());
+                    writer.deleteEverywhere(List.of("a"));
+                }
+                reader.server().execute("t", new FollowCommand.CatchUp());
+                Reply.drain(reader.server().reader("t").lookup("id", _ -> ALL, FRESH), () -> {});
+                return pinned.answer(0, after -> pinned.scan(_ -> true, null, pinned.columns(), after, 10));
+            };
+
+            Reply reply = turns.on(
+                    reader.context(),
+                    () -> Reply.drain(reader.server().reader("t").read(FRESH, slowQuery), () -> {}));
+
+            assertThat(state().snapshots()).doesNotContainKey(reply.instant());
+            assertThat(idsIn(reply)).containsExactly("b", "c");
         });
     }
 

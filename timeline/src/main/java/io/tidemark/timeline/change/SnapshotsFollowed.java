@@ -19,6 +19,7 @@ import io.tidemark.timeline.state.PassedTime;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotInstants;
+import io.tidemark.timeline.state.SourceHeads;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.SourceTail;
 import io.tidemark.timeline.state.TableState;
@@ -48,6 +49,7 @@ public record SnapshotsFollowed(
         implements Change {
     public static final int LEVEL_OF_LASTING_TIMES = 5;
     public static final int LEVEL_OF_TAILS = 6;
+    public static final int LEVEL_OF_HEADS = 7;
 
     public SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) {
         this(steps, vectors, null, null);
@@ -60,6 +62,7 @@ public record SnapshotsFollowed(
      * @param keys its equality deletes, which become a commit of the tail; null for none
      * @param distance from the snapshot before, which gives its instant: see {@link SnapshotInstants}
      * @param naming null if its source does not count commits, and up to format 14
+     * @param interim see {@link Snapshot#interim}
      */
     public record Step(
             SourceSnapshot snapshot,
@@ -69,9 +72,10 @@ public record SnapshotsFollowed(
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) int stagedPages,
             @Since(6) @Nullable List<Keys> keys,
             @Since(6) int distance,
-            @Since(6) @Nullable Naming naming) {
+            @Since(6) @Nullable Naming naming,
+            @Since(7) boolean interim) {
         public Step(SourceSnapshot snapshot, long sinceMillis, List<Added> added, List<Long> removed, int stagedPages) {
-            this(snapshot, sinceMillis, added, removed, stagedPages, null, 0, null);
+            this(snapshot, sinceMillis, added, removed, stagedPages, null, 0, null, false);
         }
 
         public Step(SourceSnapshot snapshot, long sinceMillis, List<Added> added, List<Long> removed) {
@@ -87,11 +91,16 @@ public record SnapshotsFollowed(
                     stagedPages,
                     deleted.isEmpty() ? null : deleted,
                     distance,
-                    naming);
+                    naming,
+                    interim);
         }
 
         public Step after(int commits, @Nullable Naming itsNaming) {
-            return new Step(snapshot, sinceMillis, added, removed, stagedPages, keys, commits, itsNaming);
+            return new Step(snapshot, sinceMillis, added, removed, stagedPages, keys, commits, itsNaming, interim);
+        }
+
+        public Step asInterim() {
+            return new Step(snapshot, sinceMillis, added, removed, stagedPages, keys, distance, naming, true);
         }
 
         /** For a snapshot that must not get a name which reads may have given. */
@@ -295,9 +304,9 @@ public record SnapshotsFollowed(
                 ? step.sinceMillis
                 : Math.max(
                         step.sinceMillis, draft.snapshots.lastEntry().getValue().timeMillis());
-        if (draft.header.level() >= LEVEL_OF_LASTING_TIMES) {
+        if (draft.header.level() >= LEVEL_OF_LASTING_TIMES && !SourceHeads.isOnTheWay(draft.snapshots)) {
             // A writer may stamp a snapshot long before it commits, and a read by time may have been answered
-            // meanwhile.
+            // meanwhile. Such a read waits for a head, so none has been answered since an interim snapshot.
             time = Math.max(time, PassedTime.recorded(draft.before) + 1);
         }
         draft.snapshots = draft.snapshots.plus(
@@ -311,7 +320,8 @@ public record SnapshotsFollowed(
                         Map.of(),
                         named,
                         SnapshotInstants.formerNames(draft.snapshots, step.next(), draft.instant),
-                        SnapshotInstants.renumberedAt(draft.snapshots, step.next(), draft.instant)));
+                        SnapshotInstants.renumberedAt(draft.snapshots, step.next(), draft.instant),
+                        step.interim));
         draft.note(
                 Event.Kind.SNAPSHOT,
                 snapshot.operation() + " " + snapshot.id(),

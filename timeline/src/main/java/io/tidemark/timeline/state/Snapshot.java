@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param formerName an earlier instant that reads may have given it, or 0
  * @param furtherNames more of those, after several restarts; null for none
  * @param renumberedAt under its former names before this instant, reads may have given its files other ids; 0 for none
+ * @param interim it was followed on the way to a later one, and its source may never have shown it as the current one
  */
 public record Snapshot(
         long instant,
@@ -29,12 +30,13 @@ public record Snapshot(
         @Since(6) boolean named,
         @Since(6) long formerName,
         @Since(6) @Nullable List<Long> furtherNames,
-        @Since(6) long renumberedAt) {
+        @Since(6) long renumberedAt,
+        @Since(7) boolean interim) {
     private static final Map<String, String> UNRECORDED = Map.of("recorded", "false");
 
     public Snapshot(
             long instant, long id, long parentId, long timeMillis, long lastWrite, Map<String, String> summary) {
-        this(instant, id, parentId, timeMillis, lastWrite, summary, false, List.of(), 0);
+        this(instant, id, parentId, timeMillis, lastWrite, summary, false, List.of(), 0, false);
     }
 
     public Snapshot(
@@ -46,7 +48,8 @@ public record Snapshot(
             Map<String, String> summary,
             boolean named,
             List<Long> formerNames,
-            long renumberedAt) {
+            long renumberedAt,
+            boolean interim) {
         this(
                 instant,
                 id,
@@ -57,7 +60,8 @@ public record Snapshot(
                 named,
                 formerNames.isEmpty() ? 0 : formerNames.getFirst(),
                 formerNames.size() < 2 ? null : List.copyOf(formerNames.subList(1, formerNames.size())),
-                renumberedAt);
+                renumberedAt,
+                interim);
     }
 
     public Snapshot {
@@ -77,7 +81,8 @@ public record Snapshot(
                 named,
                 formerName,
                 furtherNames,
-                renumberedAt);
+                renumberedAt,
+                interim);
     }
 
     /** The latest first. */

@@ -38,6 +38,7 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -193,6 +194,11 @@ final class HostedTable implements TableSource {
     @Override
     public long oldestInstantWithin(Duration lag) {
         return source.oldestInstantWithin(lag);
+    }
+
+    @Override
+    public OptionalLong headWithin(Duration lag, long through) {
+        return source.headWithin(lag, through);
     }
 
     @Override

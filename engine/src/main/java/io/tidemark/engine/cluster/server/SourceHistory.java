@@ -97,7 +97,9 @@ public final class SourceHistory {
         Snapshot next = null;
         for (Snapshot snapshot : state.snapshots().descendingMap().values()) {
             if (snapshot.timeMillis() <= timeMillis) {
-                if (next != null && next.parentId() != snapshot.id() && snapshot.timeMillis() < timeMillis) {
+                if (next != null
+                        && next.parentId() != snapshot.id()
+                        && (snapshot.timeMillis() < timeMillis || snapshot.interim())) {
                     throw ErrorCode.EXPIRED.error(
                             "Table '" + state.name() + "' cannot tell which snapshot its source had at "
                                     + Instant.ofEpochMilli(timeMillis) + ": those before "

@@ -14,6 +14,7 @@ import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.SnapshotInstants;
+import io.tidemark.timeline.state.SourceHeads;
 import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -116,7 +117,9 @@ public final class SourceView {
     }
 
     private Optional<TableState> having(long snapshot, TableState recorded) {
-        return recorded.snapshots().ceilingKey(snapshot) != null
+        // A later instant alone proves nothing, since the follower may have put an earlier snapshot there.
+        long own = SnapshotInstants.resolveRows(recorded, snapshot);
+        return recorded.snapshots().containsKey(own) && own <= SourceHeads.latest(recorded)
                 ? Optional.of(recorded)
                 : looks.withNamed(recorded, snapshot);
     }
@@ -324,6 +327,14 @@ public final class SourceView {
                 .orElse(Long.MAX_VALUE);
     }
 
+    /** See {@link TableSource#headWithin}. */
+    OptionalLong headWithin(Duration lag, long through) {
+        return reachedAt.floorEntry(through) instanceof Map.Entry<Long, Reached> last
+                        && last.getKey() >= oldestInstantWithin(lag)
+                ? OptionalLong.of(last.getValue().snapshot)
+                : OptionalLong.empty();
+    }
+
     /** Whether that is known of all files, at an instant that this server knows. It does not wait. See {@link SourceDoubts}. */
     public boolean hasRightDeletes(long instant) {
         return audit.doubts().areRight(table.known(), instant);
@@ -378,7 +389,9 @@ public final class SourceView {
         audit.requireNoOverwrite(instant);
         TableState known = table.known();
         TableState state = known.instant() < instant ? table.fresh() : known;
-        noteReached(instant, Objects.requireNonNullElse(state.snapshots().floorKey(instant), 0L), start);
+        // The follower's next run may have begun before it answered.
+        long head = SourceHeads.lastInstantThrough(state, instant);
+        noteReached(head, Objects.requireNonNullElse(state.snapshots().floorKey(head), 0L), start);
         noteCaughtUp(instant, start);
         return instant;
     }
