@@ -25,6 +25,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -36,6 +38,7 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.LocalOutputFile;
@@ -222,6 +225,33 @@ class ManifestReadersTest extends WithJavaCatalog {
                                     manifest -> io.newInputFile(manifest.path()).exists());
             return reply.at("/config/scan-planning-mode").asText() + (whole ? ", manifests" : ", refused");
         }
+    }
+
+    /** Trino would round them, and cannot be told from a client that asks for a plan. */
+    @Test
+    void noManifestNamesAFileWithNanosecondsInInt96() throws Exception {
+        Path file = write("fine", "optional int96 v;", List.of(row -> row.append("v", new NanoTime(2_440_588, 900))));
+        cluster.command("import", "fine", file.toString());
+        for (String warehouse : List.of("default", "plain", "manifests")) {
+            try (RESTCatalog client = StockClients.connect(cluster.url(0), Map.of("warehouse", warehouse))) {
+                Table table = client.loadTable(TableIdentifier.of("default", "fine"));
+                ManifestFile manifest =
+                        table.currentSnapshot().dataManifests(table.io()).getFirst();
+                try (var paths = ManifestFiles.readPaths(manifest, table.io(), table.specs())) {
+                    assertThat(paths).as(warehouse).singleElement().asString().doesNotEndWith("lake/fine.parquet");
+                }
+            }
+        }
+
+        Path more = Files.createDirectories(folder.resolve("lake/finer"));
+        for (int copy = 0; copy < 256; copy++) {
+            Files.copy(file, more.resolve(copy + ".parquet"));
+        }
+        cluster.command("import", "fine", more.toString());
+        assertThat(servedTo("Apache Iceberg 1.12.0", "", "fine")).isEqualTo("server, refused");
+        assertThat(servedTo("Apache Iceberg 1.12.0", "/manifests", "fine")).endsWith("manifests");
+        assertThat(firstColumn(IcebergGenerics.read(catalog.loadTable(TableIdentifier.of("default", "fine")))))
+                .hasSize(257);
     }
 
     @Test

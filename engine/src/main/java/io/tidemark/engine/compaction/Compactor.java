@@ -2,6 +2,8 @@ package io.tidemark.engine.compaction;
 
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
+import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.FineTimes;
 import io.tidemark.format.parquet.GeoNotes;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetReader;
@@ -17,9 +19,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -91,14 +95,22 @@ public final class Compactor {
             List<DeletionVector> vectors,
             String location,
             @Nullable ParquetSource original) {
+        // An output of 0.6.0 has no such quirk, since it cut them.
+        Set<Integer> fineTimes =
+                original == null || Binding.CUT_TIMES.equals(original.binding().quirk())
+                        ? fineTimesIn(schema, inputs, vectors)
+                        : Set.of();
         try (Upload upload = context.store().upload(location)) {
-            ParquetWriter writer = new ParquetWriter(schema.columns(), upload);
+            ParquetWriter writer = new ParquetWriter(schema.columns(), upload, fineTimes);
             GeoNotes geometries = new GeoNotes(schema.columns());
             Deque<CompletableFuture<Iterator<Object[]>>> ahead = new ArrayDeque<>();
             for (int next = 0; next < inputs.size(); next++) {
                 int end = endOfReadAhead(inputs, next);
                 for (int i = next + ahead.size(); i < end; i++) {
-                    DataFile file = inputs.get(i);
+                    ParquetSource stored = inputs.get(i).source();
+                    ParquetSource file = fineTimes.isEmpty()
+                            ? stored
+                            : stored.withBinding(stored.binding().keepingTimes());
                     DeletionVector vector = vectors.get(i);
                     ahead.add(context.scheduler().fork(() -> open(schema, file, vector, geometries)));
                 }
@@ -112,6 +124,20 @@ public final class Compactor {
             upload.finish();
             return Optional.of(written);
         }
+    }
+
+    private Set<Integer> fineTimesIn(Schema schema, List<DataFile> inputs, List<DeletionVector> vectors) {
+        Set<Integer> fields = new HashSet<>();
+        for (int i = 0; i < inputs.size(); i++) {
+            context.scheduler().giveWay();
+            DeletionVector vector = vectors.get(i);
+            fields.addAll(FineTimes.fieldsOf(
+                    readers.parquet(),
+                    inputs.get(i).source(),
+                    schema.columns(),
+                    position -> vector.kills(position, Long.MAX_VALUE)));
+        }
+        return fields;
     }
 
     private static boolean hasLiveRows(DataFile file) {
@@ -131,8 +157,7 @@ public final class Compactor {
         return end;
     }
 
-    private Iterator<Object[]> open(Schema schema, DataFile file, DeletionVector vector, GeoNotes geometries) {
-        ParquetSource source = file.source();
+    private Iterator<Object[]> open(Schema schema, ParquetSource source, DeletionVector vector, GeoNotes geometries) {
         ParquetFiles parquet = source.size() > MOST_BYTES_TO_READ_WHOLE
                 ? readers.parquet()
                 : new ParquetFiles(new PreloadedFile(context.store(), source), context.scheduler(), context.cache());

@@ -47,11 +47,14 @@ public record Binding(
     /** Before this one, a time of day was a number in its file's unit, and fewer quirks were known. */
     public static final int REVISION = 1;
 
-    /** The quirk of a file that has no other. It misleads only Arrow, which filters by the uncut times. */
+    /** The quirk of a file that has no other. It misleads Arrow, which filters by the uncut times, and Trino, which rounds them. */
     public static final String CUT_TIMES = "it has INT96 times with nanoseconds";
 
     /** The quirk of any file during one read, and never stored. */
     private static final String ROUNDED_TIMES = "its reader would round nanoseconds";
+
+    /** Likewise. */
+    private static final String WHOLE_TIMES = "its reader keeps nanoseconds";
 
     public static final Binding BY_FIELD_ID = new Binding(true, Map.of());
     public static final Binding BY_NAME = new Binding(false, Map.of());
@@ -103,6 +106,17 @@ public record Binding(
     /** Whether it comes from {@link #checkingTimes}. */
     public boolean refusesNanoseconds() {
         return ROUNDED_TIMES.equals(quirk);
+    }
+
+    /** For a rewrite, whose timestamps must keep the nanoseconds that the table's reads cut. */
+    public Binding keepingTimes() {
+        return new Binding(
+                byFieldId, constants, WHOLE_TIMES, displaced, revision, names, unchecked, blank, otherNumbers);
+    }
+
+    /** Whether it comes from {@link #keepingTimes}. */
+    public boolean keepsNanoseconds() {
+        return WHOLE_TIMES.equals(quirk);
     }
 
     public Binding withNames(@Nullable FieldNames mapped) {

@@ -29,6 +29,8 @@ public record MisreadFiles(ParquetFiles parquet, Scheduler scheduler, ReadCache 
     public Map<ParquetSource, String> toRewrite(Stream<ParquetSource> sources, Schema schema) {
         List<ParquetSource> all = sources.toList();
         Map<ParquetSource, String> found = among(all.stream(), schema);
+        // A rewrite keeps those times.
+        found.values().removeIf(Binding.CUT_TIMES::equals);
         List<ParquetSource> others = all.stream()
                 .filter(source -> source.outsideStore() && !found.containsKey(source))
                 .toList();
@@ -66,16 +68,19 @@ public record MisreadFiles(ParquetFiles parquet, Scheduler scheduler, ReadCache 
 
     /** What today's rules find in the files that earlier rules or their footers let in. Rows are still read by the stored bindings. */
     public Map<ParquetSource, Binding> renewedBindings(Stream<ParquetSource> sources, Schema schema) {
-        List<ParquetSource> old = sources.filter(source -> source.etag() != null
-                        && (source.binding().revision() < Binding.REVISION
-                                || source.binding().unchecked())
-                        && source.binding().quirk() == null)
-                .toList();
+        List<ParquetSource> old = sources.filter(MisreadFiles::mayHideAQuirk).toList();
         Map<ParquetSource, Binding> renewed = new HashMap<>();
         scheduler
                 .map(old, PARALLEL_READS, source -> Map.entry(source, renewed(source, schema)))
                 .forEach(entry -> renewed.put(entry.getKey(), entry.getValue()));
         return renewed;
+    }
+
+    static boolean mayHideAQuirk(ParquetSource source) {
+        return source.etag() != null
+                && (source.binding().revision() < Binding.REVISION
+                        || source.binding().unchecked())
+                && source.binding().quirk() == null;
     }
 
     private Binding renewed(ParquetSource source, Schema schema) {

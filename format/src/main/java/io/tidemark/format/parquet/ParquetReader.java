@@ -12,6 +12,7 @@ import io.tidemark.format.parquet.read.OpenFile;
 import io.tidemark.format.parquet.read.Projection;
 import io.tidemark.format.parquet.read.RowFetch;
 import io.tidemark.format.parquet.read.RowScan;
+import io.tidemark.format.parquet.value.Conversions;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.FieldPaths;
 import java.util.Iterator;
@@ -94,6 +95,15 @@ public final class ParquetReader {
     /** Those of the columns that neither the file nor its path has. */
     public List<Column> lacking(List<Column> columns) {
         return project(columns).absentColumns();
+    }
+
+    /** The ids of the timestamp fields in a column that the file stores as INT96. */
+    List<Integer> int96FieldsOf(Column column) {
+        return project(List.of(column)).sources().stream()
+                .flatMap(source -> Stream.ofNullable(source.column())
+                        .filter(field -> Conversions.cuts(source.leaf(), field.type())))
+                .map(Column::id)
+                .toList();
     }
 
     private Projection project(List<Column> columns) {

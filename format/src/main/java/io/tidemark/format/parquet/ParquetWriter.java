@@ -13,6 +13,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public final class ParquetWriter {
     private final List<SchemaElement> elements;
     private final FileSchema schema;
     private final FileWriter file;
+    private final Binding binding;
     private final long groupBytes;
     private @Nullable GroupWriter group;
     private int rows;
@@ -44,11 +46,26 @@ public final class ParquetWriter {
     }
 
     public ParquetWriter(List<Column> columns, OutputStream out, long groupBytes) {
+        this(columns, out, groupBytes, Set.of());
+    }
+
+    /** @param fineTimes the ids of the timestamp fields that are stored as INT96, and so may have nanoseconds */
+    public ParquetWriter(List<Column> columns, OutputStream out, Set<Integer> fineTimes) {
+        this(columns, out, GROUP_BYTES, fineTimes);
+    }
+
+    private ParquetWriter(List<Column> columns, OutputStream out, long groupBytes, Set<Integer> fineTimes) {
         if (columns.isEmpty()) {
             throw ErrorCode.INVALID.error("Cannot write Parquet with no columns");
         }
         this.columns = List.copyOf(columns);
         this.elements = StoredTypes.elements(columns);
+        elements.stream()
+                .filter(element -> element.isSetField_id() && fineTimes.contains(element.getField_id()))
+                .forEach(StoredTypes::declareAsInt96);
+        this.binding = fineTimes.isEmpty()
+                ? Binding.BY_FIELD_ID
+                : Binding.BY_FIELD_ID.inspected(Binding.CUT_TIMES, false, false);
         this.schema = new FileSchema(elements);
         this.groupBytes = groupBytes;
         this.file = new FileWriter(out);
@@ -130,7 +147,7 @@ public final class ParquetWriter {
                     original == null ? null : tried -> tried.checksum() == original.footerChecksum());
             int length = trailer.bytes().length;
             return new ParquetSource(
-                    location, trailer.start() + length, null, length, trailer.checksum(), rows, Binding.BY_FIELD_ID);
+                    location, trailer.start() + length, null, length, trailer.checksum(), rows, binding);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -57,6 +57,11 @@ public enum Dialect {
         return mayBePython() || this == PLAIN_PYICEBERG;
     }
 
+    /** Trino names only its library, and always scans by manifests. */
+    boolean mayBeTrino() {
+        return mayBeJava() || this == PLAIN;
+    }
+
     /** It said so, or its release may be one that knows no plans. */
     boolean mayScanByManifestsInPython() {
         return this == PLAIN_PYICEBERG || this == PYICEBERG;

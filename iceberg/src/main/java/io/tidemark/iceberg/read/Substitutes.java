@@ -6,6 +6,9 @@ import io.tidemark.engine.plan.OddValues;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.MisreadFiles;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Types;
 import io.tidemark.format.schema.Values;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.timeline.state.DataFile;
@@ -37,6 +40,9 @@ record Substitutes(Storage context, TableState state) {
     private static final String TO_PYTHON = "pyiceberg-would-miss-values-that-are-only-in-paths--"
             + "use-release-0.11-or-later-and-unset-the-catalog-option-warehouse.avro";
 
+    private static final String TO_TRINO =
+            "trino-would-round-int96-times-with-nanoseconds--set-the-catalog-option-warehouse-to-manifests.avro";
+
     /** @param reason the name of a manifest that does not exist */
     record Misleading(List<DataFile> files, String reason) {}
 
@@ -56,15 +62,17 @@ record Substitutes(Storage context, TableState state) {
         if (dialect.mayReadWithArrow()) {
             copied.addAll(withValuesInPaths(dialect));
         }
+        // Any other client gets its copies with a plan, and must not wait for them if it only writes.
+        boolean scansByManifests = audience.manifests() == Audience.Manifests.ALWAYS || audience.plansItself();
         if (dialect != Dialect.PLAIN) {
             Stream<DataFile> mistyped = mistyped(state.files().with(FileTrait.WITH_QUIRK));
-            // Any other client gets its copies with a plan, and must not wait for them if it only writes.
-            boolean scansByManifests = audience.manifests() == Audience.Manifests.ALWAYS || audience.plansItself();
             copied.addAll(scansByManifests ? mistyped.toList() : ifAffordable(mistyped));
-            if (scansByManifests && dialect.mayReadWithArrow()) {
-                copied.addAll(withCutTimes(state.files().all().toList(), dialect));
-            }
         }
+        List<DataFile> cut = !audience.equals(Audience.EXPORT)
+                        && (scansByManifests || (dialect.mayBeTrino() && audience.withManifests(state) > 0))
+                ? withCutTimes(state.files().all().toList())
+                : List.of();
+        copied.addAll(scansByManifests ? cut : ifAffordable(cut.stream()));
 
         List<Misleading> misleading = new ArrayList<>();
         BiConsumer<Stream<DataFile>, String> refuse = (files, reason) -> misleading.add(
@@ -73,6 +81,7 @@ record Substitutes(Storage context, TableState state) {
         if (!dialect.isPython() || audience.plansItself()) {
             refuse.accept(falselyBounded.stream(), ManifestLists.MISREAD);
         }
+        refuse.accept(cut.stream(), TO_TRINO);
         if (audience.plansItself() && javaScans) {
             refuse.accept(
                     Stream.concat(
@@ -120,11 +129,19 @@ record Substitutes(Storage context, TableState state) {
         return files.filter(file -> file.source().binding().isMistyped());
     }
 
-    /** Those whose times the client would filter by their nanoseconds, which the table has cut. */
+    /** For a plan, which Trino never asks for. Java's readers cut INT96 times rightly, but only into columns with a zone. */
     List<DataFile> withCutTimes(List<DataFile> files, Dialect dialect) {
-        if (!dialect.mayReadWithArrow()) {
-            return List.of();
-        }
+        return dialect.mayReadWithArrow() || hasLocalTimes(state.schema().columns()) ? withCutTimes(files) : List.of();
+    }
+
+    private static boolean hasLocalTimes(List<Column> fields) {
+        return fields.stream()
+                .anyMatch(field ->
+                        field.type() == Type.Primitive.TIMESTAMP || hasLocalTimes(Types.children(field.type())));
+    }
+
+    /** Those with nanoseconds, which the table cuts. Arrow would filter by them, and Trino round them. */
+    private List<DataFile> withCutTimes(List<DataFile> files) {
         Map<ParquetSource, String> quirks = new MisreadFiles(context.parquet(), context.scheduler(), context.cache())
                 .among(files.stream().map(DataFile::source), state.schema());
         return files.stream()

@@ -334,7 +334,9 @@ public final class Projection {
     }
 
     private Conversion inOurCalendar(Conversion stored, Leaf leaf, Type type) {
-        Conversion plain = binding.refusesNanoseconds() ? Conversions.uncut(stored, leaf, type) : stored;
+        Conversion plain = binding.refusesNanoseconds()
+                ? Conversions.uncut(stored, leaf, type)
+                : binding.keepsNanoseconds() ? Conversions.whole(stored, leaf, type) : stored;
         return Optional.ofNullable(zoneOfSpark)
                 .filter(zone -> shifts(leaf))
                 .flatMap(zone -> Conversions.shiftedBack(plain, leaf, type, zone))

@@ -80,6 +80,11 @@ public final class Conversions {
         return cuts(leaf, type) ? new ExactTimes(plain) : plain;
     }
 
+    /** Keeps those nanoseconds instead. */
+    public static Conversion whole(Conversion plain, Leaf leaf, Type type) {
+        return cuts(leaf, type) ? Int96.whole(plain, type) : plain;
+    }
+
     public static boolean cuts(Leaf leaf, Type type) {
         return leaf.meaning().kind() == Kind.INT96 && type != Type.Primitive.LONG;
     }

@@ -11,7 +11,6 @@ import java.time.LocalDate;
 
 /** Everything that passes through a long: integers, booleans, days and microseconds. */
 record IntegralConversion(Kind kind, Type.Primitive type) implements Conversion {
-    private static final long JULIAN_DAY_OF_1970 = 2_440_588;
     private static final long MICROS_PER_DAY = 86_400_000_000L;
     private static final long THOUSAND = 1_000;
 
@@ -73,7 +72,7 @@ record IntegralConversion(Kind kind, Type.Primitive type) implements Conversion 
             number = read(bytes, start);
         } catch (ArithmeticException overflow) {
             boolean negative = kind == Kind.INT96
-                    ? LittleEndian.getInt(bytes, start + Long.BYTES) < JULIAN_DAY_OF_1970
+                    ? LittleEndian.getInt(bytes, start + Long.BYTES) < Int96.JULIAN_DAY_OF_1970
                     : kind != Kind.UINT64 && LittleEndian.getLong(bytes, start) < 0;
             if (negative) {
                 throw overflow;
@@ -95,7 +94,7 @@ record IntegralConversion(Kind kind, Type.Primitive type) implements Conversion 
             case TIME_NANOS -> micros(LittleEndian.getLong(bytes, start), "");
             case INT96 ->
                 int96(
-                        LittleEndian.getInt(bytes, start + Long.BYTES) - JULIAN_DAY_OF_1970,
+                        LittleEndian.getInt(bytes, start + Long.BYTES) - Int96.JULIAN_DAY_OF_1970,
                         LittleEndian.getLong(bytes, start));
             default -> LittleEndian.getLong(bytes, start);
         };

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.parquet.footer.Physical;
+import io.tidemark.format.parquet.value.Int96;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Micros;
 import io.tidemark.format.schema.RawText;
@@ -64,6 +65,10 @@ final class FieldWriter {
         try {
             if (column.type() instanceof Type.Decimal decimal) {
                 writeDecimal(Values.fit(decimal, (BigDecimal) value).unscaledValue(), repetition);
+                return;
+            }
+            if (field.firstLeaf().physical() == Physical.INT96) {
+                leaf.writeBytes(Int96.encode(value), repetition);
                 return;
             }
             switch ((Type.Primitive) column.type()) {

@@ -77,6 +77,13 @@ public final class StoredTypes {
         }
     }
 
+    /** For a timestamp's element. */
+    public static void declareAsInt96(SchemaElement element) {
+        element.setType(Physical.INT96.thrift());
+        element.unsetConverted_type();
+        element.unsetLogicalType();
+    }
+
     private static SchemaElement repeated(String name, int children) {
         return new SchemaElement(name)
                 .setRepetition_type(FieldRepetitionType.REPEATED)
