@@ -112,6 +112,17 @@ class LateEventsTest {
                 .contains("latest by at");
     }
 
+    @Test
+    void anExportCarriesTheColumnToItsImport() {
+        shell.ok("table create leaving" + COLUMNS);
+        shell.ok("write leaving - --format csv", HEADER + row(1, 12, "delivered"));
+        shell.ok("export leaving lake/left");
+        shell.ok("import arrived lake/left");
+        shell.ok("write arrived - --format csv", HEADER + row(1, 9, "in_transit"));
+
+        assertThat(statuses("arrived")).containsExactly("delivered");
+    }
+
     private static void save(String table, Path file, String rows) {
         shell.ok("table create " + table + COLUMNS.substring(0, COLUMNS.indexOf(" --key")));
         shell.ok("write " + table + " - --format csv", HEADER + rows);

@@ -147,7 +147,8 @@ public final class Exporter {
         Map<String, String> properties = new HashMap<>(metadata.properties());
         properties
                 .keySet()
-                .removeIf(name -> name.startsWith("tidemark.") || name.equals(TableProperties.MANIFEST_MERGE_ENABLED));
+                .removeIf(name -> (name.startsWith("tidemark.") && !ForeignTable.isRuleOfItsRows(name))
+                        || name.equals(TableProperties.MANIFEST_MERGE_ENABLED));
         properties.put(TableProperties.GC_ENABLED, "false");
         return properties;
     }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionField;
@@ -33,7 +34,7 @@ import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the current snapshot of an Iceberg table. Its history, partitioning and properties stay behind. */
+/** Reads the current snapshot of an Iceberg table. Its history, its partitioning and most properties stay behind. */
 final class IcebergSource {
     private final Storage context;
     private final ImportPolicy policy;
@@ -53,7 +54,10 @@ final class IcebergSource {
         return new ForeignTable(
                 Description.of(metadata.schema()),
                 metadata.lastColumnId(),
-                context.scheduler().map(files, Importer.PARALLEL_READS, file -> describe(metadata, columns, file)));
+                context.scheduler().map(files, Importer.PARALLEL_READS, file -> describe(metadata, columns, file)),
+                metadata.properties().entrySet().stream()
+                        .filter(property -> ForeignTable.isRuleOfItsRows(property.getKey()))
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
     }
 
     /** An import copies nothing, so it loses every file that the source deletes. */

@@ -39,6 +39,7 @@ import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -160,11 +161,15 @@ public final class Importer {
 
     private TableState create(
             ImportRequest request, List<IndexPlanned> indexes, FreeName vacancy, String id, ForeignTable foreign) {
-        TableHeader plain =
-                TableHeaders.of(id, request.table(), foreign.schema(), foreign.lastColumnId(), request.properties());
+        Map<String, String> requested = new HashMap<>(request.properties());
+        Map<String, String> found = new HashMap<>(foreign.properties());
+        if (found.remove(ServedProperties.LATEST_BY) instanceof String latestBy) {
+            requested.putIfAbsent(ServedProperties.LATEST_BY, latestBy);
+        }
+        TableHeader plain = TableHeaders.of(id, request.table(), foreign.schema(), foreign.lastColumnId(), requested);
         String pathColumns = PathColumns.adding("", foreign.files().stream().map(ForeignTable.File::binding));
         TableHeader header = plain.withProperties(plain.properties()
-                .plusAll(foreign.properties())
+                .plusAll(found)
                 .plusAll(pathColumns.isEmpty() ? Map.of() : Map.of(PathColumns.PROPERTY, pathColumns)));
         if (request.ofIceberg() && !pathColumns.isEmpty()) {
             header = header.withProperties(header.properties()
@@ -178,7 +183,8 @@ public final class Importer {
         if (header.schema().ranked()
                 && foreign.files().stream().anyMatch(file -> !file.deleted().isEmpty())) {
             throw ErrorCode.INVALID.error(
-                    "Cannot import a table that has delete files into one with latest_by. Compact it first.");
+                    "Cannot import a table that has delete files into one with latest_by. Compact it first,"
+                            + " or if it is an export, make that again without --in-place.");
         }
         boolean distinct = !request.upsert()
                 && !header.schema().ranked()
