@@ -45,6 +45,11 @@ public final class TableWriter {
         return schema.columns();
     }
 
+    /** Those columns with the key and {@code latest_by}. */
+    public Schema schema() {
+        return schema;
+    }
+
     /** Whether the table has {@code latest_by}. */
     public boolean ranked() {
         return schema.ranked();

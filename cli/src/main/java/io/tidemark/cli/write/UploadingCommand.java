@@ -121,7 +121,7 @@ abstract class UploadingCommand extends CommittingCommand {
                 Omissions omissions = new Omissions(said);
                 InputRules ofFile = (keyed ? rules.reportingTo(omissions) : rules)
                         .after(said)
-                        .forKind(kind);
+                        .forPart(writer.schema(), kind);
                 try (Stream<Object[]> read =
                         file.rows(writer.columns(kind), scheduler, ofFile, onDurations.andThen(omissions::addUnits))) {
                     parts.addAll(uploadRows(writer, kind, read, omissions));

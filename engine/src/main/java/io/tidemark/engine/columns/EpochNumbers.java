@@ -1,8 +1,11 @@
 package io.tidemark.engine.columns;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Storage;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.CoarseNumbers;
+import io.tidemark.format.part.OfferedPart;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
@@ -18,20 +21,32 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Keeps timestamps that become nanoseconds apart from numbers that count seconds, milliseconds or microseconds. A plain number
- * has no unit, but as nanoseconds all of those would lie in the first months of 1970.
+ * Keeps timestamps that become nanoseconds apart from numbers that count seconds, milliseconds or microseconds. A commit's
+ * rows, updates and deletes are held to each other, and to the table's files and markers.
  */
 public record EpochNumbers(Storage node, TableState table) {
-    private static final long SECONDS_TO_1973 = 100_000_000L;
-    private static final long MICROSECONDS_TO_2286 = 10_000_000_000_000_000L;
     private static final int FILES_ASKED_AT_EACH_END = 32;
     private static final int PARALLEL_FOOTERS = 32;
 
-    /** @param gained the properties that the files' commit sets */
-    public void requireOneUnit(Stream<ParquetSource> files, Map<String, String> gained) {
+    /** @param gained the properties that the parts' commit sets */
+    public void requireOneUnit(List<OfferedPart> parts, Map<String, String> gained) {
         List<Column> known = columnsIn(table.header().properties());
         List<Column> fresh = columnsIn(gained);
-        requireFine(files, Stream.concat(known.stream(), fresh.stream()).toList());
+        List<Column> all = Stream.concat(known.stream(), fresh.stream()).toList();
+        requireFine(
+                parts.stream().flatMap(offer -> Stream.ofNullable(offer.part().data())), all);
+        for (Column column : all) {
+            if (parts.stream().anyMatch(offer -> offer.coarse().contains(column.id()))) {
+                throw refuse(column, "the deletes");
+            }
+        }
+        for (Column column : fresh) {
+            if (column.id() == table.schema().latestBy()
+                    && table.tail().ranks().markers().values().stream()
+                            .anyMatch(run -> CoarseNumbers.endAt(run.greatest()))) {
+                throw refuse(column, "earlier deletes");
+            }
+        }
         if (!fresh.isEmpty()) {
             requireFine(
                     Stream.concat(some(table.files().all()), some(table.files().newestFirst()))
@@ -71,19 +86,22 @@ public record EpochNumbers(Storage node, TableState table) {
         }
         Set<Integer> ids = columns.stream().map(Column::id).collect(Collectors.toSet());
         node.scheduler().map(files.toList(), PARALLEL_FOOTERS, file -> {
-            Map<Integer, Long> stored =
-                    node.parquet().greatestIntegers(file, table.schema().columns(), ids, MICROSECONDS_TO_2286);
+            Map<Integer, Long> stored = node.parquet()
+                    .greatestIntegers(file, table.schema().columns(), ids, CoarseNumbers.MICROSECONDS_TO_2286);
             for (Column column : columns) {
                 long greatest = file.binding().constants().get(column.id()) instanceof String inPath
                         ? (Long) Values.parse(column.type(), inPath)
                         : stored.getOrDefault(column.id(), 0L);
-                if (greatest >= SECONDS_TO_1973 && greatest < MICROSECONDS_TO_2286) {
-                    throw ErrorCode.INVALID.error("Cannot commit: timestamps become nanoseconds in '" + column.name()
-                            + "', and the numbers of " + file.location()
-                            + " seem to count a coarser unit. Write them alike.");
+                if (CoarseNumbers.endAt(greatest)) {
+                    throw refuse(column, file.location());
                 }
             }
             return file;
         });
+    }
+
+    private static TidemarkException refuse(Column column, String holder) {
+        return ErrorCode.INVALID.error("Cannot commit: timestamps become nanoseconds in '" + column.name()
+                + "', and the numbers of " + holder + " seem to count a coarser unit. Write them alike.");
     }
 }

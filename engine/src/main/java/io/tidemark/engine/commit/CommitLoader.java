@@ -39,7 +39,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Does a commit's reading and checking before the lock. */
@@ -158,10 +157,7 @@ final class CommitLoader {
         }
         SnapshotTerms terms = withUnitsOf(parts, catalog == null ? SnapshotTerms.NONE : catalog.terms());
         new EpochNumbers(node, leader.term().state())
-                .requireOneUnit(
-                        parts.stream()
-                                .flatMap(offer -> Stream.ofNullable(offer.part().data())),
-                        terms.properties() instanceof PropertyChanges gained ? gained.set() : Map.of());
+                .requireOneUnit(parts, terms.properties() instanceof PropertyChanges gained ? gained.set() : Map.of());
         boolean usedUpload = needsKeys && !sources.isEmpty();
         Committed change = new Committed(
                 claim(usedUpload),

@@ -90,7 +90,12 @@ record Inspection(
     private ParquetSource bind(Schema schema, Binding binding, ValueCheck check) {
         // A column that was proposed as blank and has a value is judged by its type again.
         Binding proved = binding.keepingBlank(field -> !check.findsValueIn(field));
-        return bind(source, fields(), schema, proved, projection -> check.run(projection.sources(), schema.key()))
+        return bind(
+                        source,
+                        fields(),
+                        schema,
+                        proved,
+                        projection -> check.run(projection.sources(), schema.decidingIds()))
                 .orElseThrow();
     }
 
@@ -118,7 +123,7 @@ record Inspection(
                         survey.outline().fields(),
                         schema,
                         binding,
-                        projection -> survey.verdictOn(projection, schema.key()));
+                        projection -> survey.verdictOn(projection, schema.decidingIds()));
     }
 
     private static Optional<ParquetSource> bind(

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Survey(FileOutline outline, ParquetSource source, ValueCheck.@Nullable Verdict asStored, BitSet neverNull) {
     /** Null if the table asks more of a column than its own type does, so that the statistics are needed again. */
-    ValueCheck.@Nullable Verdict verdictOn(Projection projection, List<Integer> key) {
+    ValueCheck.@Nullable Verdict verdictOn(Projection projection, List<Integer> deciding) {
         return projection.sources().stream()
-                        .allMatch(source -> asksNoMore(source) && !ValueCheck.fitsByValues(source, key))
+                        .allMatch(source -> asksNoMore(source) && !ValueCheck.fitsByValues(source, deciding))
                 ? asStored
                 : null;
     }

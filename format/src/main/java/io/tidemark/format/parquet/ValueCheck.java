@@ -19,6 +19,7 @@ import io.tidemark.format.parquet.value.Conversions;
 import io.tidemark.format.parquet.value.LegacyTimes;
 import io.tidemark.format.parquet.value.OtherNumbers;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import java.time.Duration;
@@ -138,15 +139,12 @@ final class ValueCheck {
                 && chunk.getStatistics().getNull_count() == 0;
     }
 
-    /**
-     * Whether only its values let the column fit, so that they are read at any reach. Cutting the times of a key could make
-     * one row replace another.
-     */
-    static boolean fitsByValues(Projection.Source source, List<Integer> key) {
+    /** Whether only its values let the column fit, so that they are read at any reach. */
+    static boolean fitsByValues(Projection.Source source, List<Integer> deciding) {
         Column column = source.column();
         return column != null
                 && (OtherNumbers.of(source.leaf(), column.type()) != null
-                        || (key.contains(column.id()) && Conversions.cuts(source.leaf(), column.type())));
+                        || (deciding.contains(column.id()) && Conversions.cuts(source.leaf(), column.type())));
     }
 
     /** Whether the file has a value in that field. Pages are read at any reach, if no bound shows one. */
@@ -174,8 +172,8 @@ final class ValueCheck {
         return found[0];
     }
 
-    /** @param key the ids of the table's key columns */
-    Verdict run(List<Projection.Source> sources, List<Integer> key) {
+    /** @param deciding the table's {@link Schema#decidingIds}, whose times must not be cut */
+    Verdict run(List<Projection.Source> sources, List<Integer> deciding) {
         for (Projection.Source source : sources) {
             int leaf = source.leaf().index();
             for (int i = 0; i < groups.size(); i++) {
@@ -183,7 +181,7 @@ final class ValueCheck {
                         footer.groups().get(i).chunks().get(leaf),
                         groups.get(i).getColumns().get(leaf).getMeta_data(),
                         source,
-                        fitsByValues(source, key));
+                        fitsByValues(source, deciding));
             }
         }
         if (quirk == null && !falselyBounded.isEmpty()) {

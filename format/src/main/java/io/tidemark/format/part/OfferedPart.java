@@ -3,6 +3,7 @@ package io.tidemark.format.part;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.tail.Positions;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,15 +12,17 @@ import org.jspecify.annotations.Nullable;
  * @param updates its rows hold only the columns that they set
  * @param ranked set on a table with {@code latest_by}, unless it is empty
  * @param ignored the writes that are known to come after a newer one of their key
+ * @param coarse for deletes, the ids of the columns that have {@link CoarseNumbers}
  */
 public record OfferedPart(
         Part part,
         Omissions omissions,
         boolean updates,
         @Nullable RankedKeys ranked,
-        Positions ignored) {
+        Positions ignored,
+        List<Integer> coarse) {
     public OfferedPart(Part part, Omissions omissions) {
-        this(part, omissions, false, null, Positions.NONE);
+        this(part, omissions, false, null, Positions.NONE, List.of());
     }
 
     public static OfferedPart lacking(Part part, Collection<Column> fields) {
@@ -29,10 +32,10 @@ public record OfferedPart(
     }
 
     public OfferedPart with(RankedKeys keys) {
-        return new OfferedPart(part, omissions, updates, keys, ignored);
+        return new OfferedPart(part, omissions, updates, keys, ignored, coarse);
     }
 
     public OfferedPart ignoring(Positions late) {
-        return new OfferedPart(part, omissions, updates, ranked, late);
+        return new OfferedPart(part, omissions, updates, ranked, late, coarse);
     }
 }

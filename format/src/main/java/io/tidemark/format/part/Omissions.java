@@ -117,6 +117,13 @@ public final class Omissions {
         return first;
     }
 
+    /** For deletes, which wipe no field by leaving it out. */
+    Omissions onlyUnits() {
+        Omissions only = new Omissions();
+        only.addUnits(units);
+        return only;
+    }
+
     public Omissions copy() {
         Omissions copy = new Omissions(said);
         copy.addUnits(units);

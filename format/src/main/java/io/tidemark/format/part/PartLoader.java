@@ -110,7 +110,8 @@ public final class PartLoader {
                     omissions,
                     sidecar.keysId() == Sidecar.KEYS_OF_UPDATES,
                     ranked(table.schema(), token, sidecar, part),
-                    Positions.NONE);
+                    Positions.NONE,
+                    CoarseNumbers.in(sidecar));
         } catch (MissingObjectException e) {
             throw ErrorCode.REFUSED.error(
                     "Cannot commit part '" + token + "': its upload is not in the store. Upload it again.", e);

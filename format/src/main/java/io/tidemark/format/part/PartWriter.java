@@ -19,7 +19,11 @@ public final class PartWriter {
 
     /** @param movable the file's bytes, if they are to be stored together with the sidecar */
     private record Encoded(
-            Optional<ParquetSource> data, Optional<byte[]> movable, Omissions omissions, Optional<Ranks> ranks) {}
+            Optional<ParquetSource> data,
+            Optional<byte[]> movable,
+            Omissions omissions,
+            Optional<Ranks> ranks,
+            CoarseNumbers ofDeletes) {}
 
     private final ObjectStore store;
     private final Scheduler scheduler;
@@ -81,12 +85,14 @@ public final class PartWriter {
             DelayedRows forFile = new DelayedRows(file == null ? row -> {} : file::write);
             RowCheck check = new RowCheck(columns);
             Optional<Ranks.Builder> ranks = ranksOf(schema, kind, omissions);
+            CoarseNumbers ofDeletes = new CoarseNumbers(kind.deletes() ? columns : List.of());
             int count = earlierRows;
             for (; rows.hasNext(); count++) {
                 Object[] row = check.copyOf(rows.next(), countRow(count));
                 if (ranks.isPresent()) {
                     ranks.get().add(row, count + 1L);
                 }
+                ofDeletes.add(row);
                 feed.add(row, stored);
                 forFile.add(row);
             }
@@ -96,7 +102,11 @@ public final class PartWriter {
                     Optional.ofNullable(file).map(writer -> writer.finish(scheduler.await(location)));
             Optional<byte[]> movable = upload.movable();
             encoded.complete(new Encoded(
-                    data, movable, omissions.takeFirst(count - earlierRows), ranks.map(Ranks.Builder::build)));
+                    data,
+                    movable,
+                    omissions.takeFirst(count - earlierRows),
+                    ranks.map(Ranks.Builder::build),
+                    ofDeletes));
             if (file != null && movable.isEmpty()) {
                 upload.finish();
             }
@@ -123,8 +133,11 @@ public final class PartWriter {
             CompletableFuture<Encoded> encoded) {
         Sidecar alone = Meanings.of(columns, table.indexes()).addTo(builder.finish(scheduler));
         Encoded file = scheduler.await(encoded);
-        Sidecar described =
-                file.data().map(alone::beside).map(file.omissions()::addTo).orElse(alone);
+        Sidecar described = file.data()
+                .map(alone::beside)
+                .map(file.omissions()::addTo)
+                .orElseGet(() ->
+                        file.ofDeletes().addTo(file.omissions().onlyUnits().addTo(alone)));
         Sidecar complete = file.ranks().map(ranks -> ranks.addTo(described)).orElse(described);
         byte[] sidecar = complete.encode();
         PartToken token = new PartToken(table.id(), name, complete.dataSize(), sidecar.length);

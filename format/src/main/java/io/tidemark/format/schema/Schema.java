@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A table's columns, and the ids of those that make its record key.
@@ -44,6 +45,11 @@ public record Schema(
     /** Whether it has a {@link #latestBy}. */
     public boolean ranked() {
         return latestBy != 0;
+    }
+
+    /** The ids of the columns that decide which row is live. A time that is cut there could make one row replace another. */
+    public List<Integer> decidingIds() {
+        return ranked() ? Stream.concat(key.stream(), Stream.of(latestBy)).toList() : key;
     }
 
     public Column rankColumn() {

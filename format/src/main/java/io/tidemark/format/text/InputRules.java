@@ -6,6 +6,7 @@ import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.schema.Values;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param wholeStructs whether the expected columns must have all their nested fields too
  * @param omissions is told what accepted rows leave out
  * @param pathColumns the ids of the columns that the file's path names
+ * @param deciding the table's {@link Schema#decidingIds}
  */
 public record InputRules(
         String table,
@@ -39,7 +41,8 @@ public record InputRules(
         Set<Integer> spared,
         boolean wholeStructs,
         @Nullable Omissions omissions,
-        Set<Integer> pathColumns) {
+        Set<Integer> pathColumns,
+        List<Integer> deciding) {
     public static final InputRules NONE = new InputRules("", Set.of(), 0);
 
     private static final Pattern PADDED = Pattern.compile("[-+]?0[0-9].*|\\+[0-9]+");
@@ -50,7 +53,7 @@ public record InputRules(
             + "(?i:_?of_?(year|month|week|day|hour))?(?i:_utc)?");
 
     public InputRules(String table, Set<String> guessed, int expectedColumns) {
-        this(table, guessed, expectedColumns, Set.of(), false, null, Set.of());
+        this(table, guessed, expectedColumns, Set.of(), false, null, Set.of(), List.of());
     }
 
     public static boolean isPadded(String text) {
@@ -67,29 +70,32 @@ public record InputRules(
     }
 
     public InputRules allowingMissingColumns() {
-        return new InputRules(table, guessed, 0, spared, false, omissions, pathColumns);
+        return new InputRules(table, guessed, 0, spared, false, omissions, pathColumns, deciding);
     }
 
     /** Requires that many of the first columns, with all their fields. */
     public InputRules requiring(int columns) {
-        return new InputRules(table, guessed, columns, Set.of(), true, omissions, pathColumns);
+        return new InputRules(table, guessed, columns, Set.of(), true, omissions, pathColumns, deciding);
     }
 
     public InputRules sparing(Set<Integer> columnIds) {
-        return new InputRules(table, guessed, expectedColumns, columnIds, wholeStructs, omissions, pathColumns);
+        return new InputRules(
+                table, guessed, expectedColumns, columnIds, wholeStructs, omissions, pathColumns, deciding);
     }
 
     public InputRules reportingTo(Omissions leftOut) {
-        return new InputRules(table, guessed, expectedColumns, spared, wholeStructs, leftOut, pathColumns);
+        return new InputRules(table, guessed, expectedColumns, spared, wholeStructs, leftOut, pathColumns, deciding);
     }
 
     public InputRules withPathColumns(Set<Integer> columnIds) {
-        return new InputRules(table, guessed, expectedColumns, spared, wholeStructs, omissions, columnIds);
+        return new InputRules(table, guessed, expectedColumns, spared, wholeStructs, omissions, columnIds, deciding);
     }
 
-    /** Only whole rows need all the columns. */
-    public InputRules forKind(PartKind kind) {
-        return kind == PartKind.ROWS ? this : allowingMissingColumns();
+    /** For a part of a table with that schema. Only whole rows need all the columns. */
+    public InputRules forPart(Schema schema, PartKind kind) {
+        InputRules rules = new InputRules(
+                table, guessed, expectedColumns, spared, wholeStructs, omissions, pathColumns, schema.decidingIds());
+        return kind == PartKind.ROWS ? rules : rules.allowingMissingColumns();
     }
 
     public InputRules after(Omissions.Said said) {

@@ -109,10 +109,7 @@ public final class RowInput {
             Function<FileOutline, Binding> bind,
             Allowance memory) {
         ParquetFiles files = new ParquetFiles(store, scheduler, new ReadCache(scheduler, FOOTER_CACHE_BYTES));
-        // Any required column may be in the key, whose times must not be cut.
-        Schema schema = new Schema(
-                columns,
-                columns.stream().filter(Column::required).map(Column::id).toList());
+        Schema schema = new Schema(columns, rules.deciding());
         Omissions omissions = Objects.requireNonNullElseGet(rules.omissions(), Omissions::new);
         FileOutline outline = blamingInput(() -> files.outlineOf(location, Omissions.NOTE, omissions::addNote));
         Binding binding = bind.apply(outline).fittedTo(outline, columns, FeatureLevel.NEWEST);

@@ -74,7 +74,7 @@ final class PartUpload implements Allowance {
                 node.scheduler(),
                 (state.schema().keyed() ? rules.reportingTo(omissions) : rules)
                         .after(omissions.said())
-                        .forKind(kind),
+                        .forPart(table.schema(), kind),
                 onDurations.andThen(omissions::addUnits));
         Function<Iterator<Object[]>, String> write =
                 rows -> new PartSeries(table, kind, rows, this, Math.min(MOST_PART_BYTES, poolBytes / PARTS_PER_POOL))
