@@ -137,6 +137,34 @@ class StreamingWriteTest extends WithJavaCatalog {
         assertThat(cluster.scan(name)).containsExactlyInAnyOrder(List.of("12", "late"), List.of("8", "twice"));
     }
 
+    /** The commit has versions 5 and 1 of one key, in one file or in two, and deletes the first by its position. */
+    @ParameterizedTest
+    @CsvSource({"0, false, 1", "0, true, 1", "1, false, 5", "1, true, 5", "2, false,"})
+    void underLatestByADeleteByPositionCountsUnlessItIsAnUpserts(int equalityDeletes, boolean apart, String live)
+            throws IOException {
+        Table table = create(Map.of("tidemark.key", "v", "tidemark.latest-by", "id"));
+        DataFile first = apart ? file(table, "k", 5) : file(table, "k", 5, 1);
+        RowDelta delta = delta(table).addRows(first).addDeletes(positions(table, first, 0));
+        if (apart) {
+            delta.addRows(file(table, "k", 1));
+        }
+        for (int i = 0; i < equalityDeletes; i++) {
+            delta.addDeletes(keys(table, 2, "k"));
+        }
+
+        if (live == null) {
+            assertThatThrownBy(delta::commit)
+                    .isInstanceOf(BadRequestException.class)
+                    .hasMessageContainingAll("(v=k)", "latest_by");
+            assertThat(cluster.scan(name)).isEmpty();
+        } else {
+            delta.commit();
+            assertThat(cluster.scan(name)).containsExactly(List.of(live, "k"));
+            cluster.client.table(name).compact();
+            assertThat(cluster.scan(name)).containsExactly(List.of(live, "k"));
+        }
+    }
+
     @Test
     void cleanupTakesCommittedDeleteFilesWithTheirChecksums() throws IOException {
         Table table = create(Map.of("tidemark.key", "id"));

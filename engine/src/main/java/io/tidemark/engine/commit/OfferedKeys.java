@@ -91,7 +91,7 @@ public record OfferedKeys(Storage node, List<Column> key, List<ParquetSource> fi
         return describe(key, values);
     }
 
-    static String describe(List<Column> key, Object[] values) {
+    public static String describe(List<Column> key, Object[] values) {
         return IntStream.range(0, key.size())
                 .mapToObj(i -> key.get(i).name() + "="
                         + Values.abbreviate(Values.text(key.get(i).type(), values[i])))

@@ -28,6 +28,7 @@ import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -37,6 +38,7 @@ import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.UpdateRequirement.AssertRefSnapshotID;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** A client's appends to the main branch, or its upserts and deletes by key, which become one commit on whatever the table holds by then. */
 final class Append {
@@ -259,18 +261,28 @@ final class Append {
                                 file, table.schema(), EscapedNames.bindingOf(file, table.schema(), parquet)));
         KeyDeletes deletes = new KeyDeletes(context, table, files);
         // Beside the copies, so that reading the keys costs no round trip.
-        CompletableFuture<List<String>> ordering = context.scheduler()
-                .fork(() -> table.schema().keyed() ? asInput(() -> deletes.after(sources)) : List.<String>of());
-        CompletableFuture<Kept> copying = context.scheduler().fork(() -> keep(copies, sources, files));
+        CompletableFuture<KeyDeletes.ByPosition> ordering = context.scheduler()
+                .fork(() -> table.schema().keyed()
+                        ? asInput(() -> deletes.after(sources))
+                        : new KeyDeletes.ByPosition(List.of(), Map.of()));
+        CompletableFuture<Kept> copying = context.scheduler()
+                .fork(() -> keep(
+                        copies,
+                        sources,
+                        files,
+                        deletes.mayDropRows()
+                                ? context.scheduler().await(ordering).dropped()
+                                : Map.of()));
         List<String> before = asInput(deletes::before);
-        List<String> after = context.scheduler().await(ordering);
+        List<String> after = context.scheduler().await(ordering).parts();
         List<String> parts = Stream.concat(before.stream(), after.stream()).toList();
         OfferedKeys keys = new OfferedKeys(context, table.schema().keyColumns(), sources);
         return new Prepared(requestId(), () -> context.scheduler().await(copying), keys, parts, after.size());
     }
 
-    private static Kept keep(OwnCopies copies, List<ParquetSource> sources, ClientFiles files) {
-        List<ParquetSource> kept = asInput(() -> copies.inPlaceOf(sources));
+    private static Kept keep(
+            OwnCopies copies, List<ParquetSource> sources, ClientFiles files, Map<String, RoaringBitmap> dropped) {
+        List<ParquetSource> kept = asInput(() -> copies.inPlaceOf(sources, dropped));
         Stream<String> copied = IntStream.range(0, sources.size())
                 .filter(i -> !kept.get(i).equals(sources.get(i)))
                 .mapToObj(i -> sources.get(i).location());

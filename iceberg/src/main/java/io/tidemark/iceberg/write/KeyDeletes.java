@@ -13,13 +13,16 @@ import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Rank;
 import io.tidemark.format.schema.RowSize;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.PositionDeletes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -50,8 +53,29 @@ final class KeyDeletes {
     @FunctionalInterface
     private interface KeyVisitor {
         /** Returns whether to go on. */
-        boolean visit(ByteBuffer encoded, Object[] key, boolean deleted);
+        boolean visit(ByteBuffer encoded, Written row);
     }
+
+    /** @param rank the least, unless the table has {@code latest_by} */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Written(Object[] key, long rank, String file, int position, boolean deleted) {}
+
+    /**
+     * A key's deleted rows that no later row has superseded.
+     *
+     * @param rank their greatest
+     * @param last the key's last row is among them
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Deleted(Object[] key, long rank, boolean last) {}
+
+    /**
+     * What the deletes by position come to.
+     *
+     * @param parts that go after the data files
+     * @param dropped by data file, the rows that must be left out of it
+     */
+    record ByPosition(List<String> parts, Map<String, RoaringBitmap> dropped) {}
 
     /** The keys whose checksum leaves this remainder. */
     private record Share(int remainder, int shares) {
@@ -78,7 +102,8 @@ final class KeyDeletes {
     private final ClientFiles files;
     private final List<Column> keyColumns;
 
-    private final Map<ByteBuffer, Object[]> endingDeleted = new HashMap<>();
+    private final Map<ByteBuffer, Deleted> unsuperseded = new HashMap<>();
+    private final Map<String, RoaringBitmap> dropped = new HashMap<>();
     private long heldBytes;
 
     KeyDeletes(Storage context, TableSpec table, ClientFiles files) {
@@ -94,15 +119,7 @@ final class KeyDeletes {
         return context
                 .scheduler()
                 .map(ofKind(FileContent.EQUALITY_DELETES), PARALLEL_FILES, file -> {
-                    if (!Set.copyOf(file.equalityFieldIds())
-                            .equals(Set.copyOf(table.schema().key()))) {
-                        throw Updates.refuse(
-                                "delete by other columns than the key's",
-                                "make the writer's equality fields "
-                                        + keyColumns.stream().map(Column::name).toList());
-                    }
-                    ParquetSource keys = parquet.inspect(
-                            files.io().locate(file.location()), new Schema(keyColumns, List.of()), Binding.BY_FIELD_ID);
+                    ParquetSource keys = keysIn(file);
                     // Only a guess, so that small files need no turn. Keys that take more make more parts.
                     long partBytes = Math.clamp(
                             COPIES_OF_A_KEY * keys.size() + (long) BYTES_BESIDE_A_KEY * keys.rows(),
@@ -119,49 +136,106 @@ final class KeyDeletes {
                 .toList();
     }
 
+    private ParquetSource keysIn(DeleteFile file) {
+        if (!Set.copyOf(file.equalityFieldIds())
+                .equals(Set.copyOf(table.schema().key()))) {
+            throw Updates.refuse(
+                    "delete by other columns than the key's",
+                    "make the writer's equality fields "
+                            + keyColumns.stream().map(Column::name).toList());
+        }
+        return parquet.inspect(
+                files.io().locate(file.location()),
+                new Schema(keyColumns, table.schema().key()),
+                Binding.BY_FIELD_ID);
+    }
+
+    /** Whether {@link #after} may drop rows, so that the files cannot be copied beside it. */
+    boolean mayDropRows() {
+        return table.schema().ranked() && !ofKind(FileContent.POSITION_DELETES).isEmpty();
+    }
+
     /**
-     * The parts that go after the data files. A deleted row whose key comes again is superseded anyway, so they hold
-     * only the keys whose last row is deleted. Of each key at most one row may be left, unless {@code latest_by} chooses among them.
+     * Most deleted rows are superseded by a later row of their key anyway. The others' key is deleted if no row follows, and
+     * they are dropped if only older ones do. Of each key at most one row may be left, unless {@code latest_by} chooses among them.
      */
-    List<String> after(List<ParquetSource> data) {
+    ByPosition after(List<ParquetSource> data) {
         Map<String, RoaringBitmap> positions = deletedPositions();
         if (!table.schema().ranked()) {
             new OfferedKeys(context, keyColumns, data).requireDistinct(positions);
         }
-        return positions.isEmpty() ? List.of() : after(data, positions, new Share(0, 1));
+        return new ByPosition(positions.isEmpty() ? List.of() : after(data, positions, new Share(0, 1)), dropped);
     }
 
     /** A share whose keys do not fit is halved, and the files are read again for each half. */
     private List<String> after(List<ParquetSource> data, Map<String, RoaringBitmap> positions, Share share) {
-        endingDeleted.clear();
+        unsuperseded.clear();
         heldBytes = 0;
         if (!forEachKey(data, positions, share, this::follow)) {
             return share.halves()
                     .flatMap(half -> after(data, positions, half).stream())
                     .toList();
         }
-        if (endingDeleted.isEmpty()) {
+        spareUpserts();
+        if (unsuperseded.isEmpty()) {
             return List.of();
         }
-        forEachKey(data, positions, share, (encoded, _, deleted) -> {
-            if (!deleted && endingDeleted.containsKey(encoded)) {
-                throw Updates.refuse("delete a key's last row and keep an earlier one", "the last row of a key wins");
+        forEachKey(data, positions, share, (encoded, row) -> {
+            if (unsuperseded.get(encoded) instanceof Deleted earlier) {
+                if (earlier.last && !row.deleted) {
+                    throw Updates.refuse(
+                            "delete a key's last row and keep an earlier one", "the last row of a key wins");
+                }
+                if (!earlier.last && row.deleted) {
+                    dropped.computeIfAbsent(row.file, _ -> new RoaringBitmap()).add(row.position);
+                }
             }
             return true;
         });
-        return write(endingDeleted.values().iterator(), MOST_PART_BYTES);
+        Iterator<Object[]> gone = unsuperseded.values().stream()
+                .filter(Deleted::last)
+                .map(Deleted::key)
+                .iterator();
+        return gone.hasNext() ? write(gone, MOST_PART_BYTES) : List.of();
     }
 
-    private boolean follow(ByteBuffer encoded, Object[] key, boolean deleted) {
+    private boolean follow(ByteBuffer encoded, Written row) {
         long bytes = BYTES_BESIDE_A_KEY + 2L * encoded.remaining();
-        if (endingDeleted.remove(encoded) != null) {
+        long rank = row.rank;
+        if (unsuperseded.remove(encoded) instanceof Deleted earlier) {
             heldBytes -= bytes;
+            rank = Math.max(rank, earlier.rank);
         }
-        if (deleted) {
-            endingDeleted.put(encoded, key);
+        if (row.deleted || rank > row.rank) {
+            unsuperseded.put(encoded, new Deleted(row.key, rank, row.deleted));
             heldBytes += bytes;
         }
         return heldBytes <= MOST_HELD_BYTES;
+    }
+
+    /**
+     * An upsert deletes its key by equality, or by position if the commit already has a row of it. So after one equality delete
+     * the older row is a late upsert, and the newer stays. A second one shows a real delete, but not where it came.
+     */
+    private void spareUpserts() {
+        if (unsuperseded.values().stream().allMatch(Deleted::last)) {
+            return;
+        }
+        KeyEncoder encoder = new KeyEncoder(keyColumns);
+        Set<ByteBuffer> upserted = new HashSet<>();
+        for (DeleteFile file : ofKind(FileContent.EQUALITY_DELETES)) {
+            parquet.open(keysIn(file)).rows(keyColumns).forEachRemaining(key -> {
+                ByteBuffer encoded = ByteBuffer.wrap(encoder.encode(key));
+                if (unsuperseded.get(encoded) instanceof Deleted earlier && !earlier.last && !upserted.add(encoded)) {
+                    throw Updates.refuse(
+                            "tell whether the newest row of the key " + OfferedKeys.describe(keyColumns, key)
+                                    + " was deleted, or only followed by an older one",
+                            "under latest_by, commit a key's delete before an older row of it, or give that row a greater '"
+                                    + table.schema().rankColumn().name() + "'");
+                }
+            });
+        }
+        unsuperseded.keySet().removeAll(upserted);
     }
 
     private Map<String, RoaringBitmap> deletedPositions() {
@@ -183,14 +257,19 @@ final class KeyDeletes {
     /** Returns whether the visitor saw them all. */
     private boolean forEachKey(
             List<ParquetSource> data, Map<String, RoaringBitmap> positions, Share share, KeyVisitor visitor) {
+        Schema schema = table.schema();
         KeyEncoder encoder = new KeyEncoder(keyColumns);
         for (ParquetSource file : data) {
             RoaringBitmap deleted = positions.getOrDefault(file.location(), new RoaringBitmap());
-            Iterator<Object[]> keys = parquet.open(file).rows(keyColumns);
-            for (int position = 0; keys.hasNext(); position++) {
-                Object[] key = keys.next();
+            Iterator<Object[]> rows =
+                    parquet.open(file).rows(PartKind.deletesOf(schema).columns(schema));
+            for (int position = 0; rows.hasNext(); position++) {
+                Object[] values = rows.next();
+                Object[] key = Arrays.copyOf(values, keyColumns.size());
+                long rank = schema.ranked() ? Rank.of(schema.rankColumn(), values[key.length]) : Rank.LEAST;
+                Written row = new Written(key, rank, file.location(), position, deleted.contains(position));
                 byte[] encoded = encoder.encode(key);
-                if (share.has(encoded) && !visitor.visit(ByteBuffer.wrap(encoded), key, deleted.contains(position))) {
+                if (share.has(encoded) && !visitor.visit(ByteBuffer.wrap(encoded), row)) {
                     return false;
                 }
             }

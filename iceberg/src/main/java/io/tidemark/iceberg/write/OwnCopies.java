@@ -15,11 +15,14 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Upload;
 import io.tidemark.timeline.state.TableHeader;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.iceberg.TableProperties;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Copies the files that a client wrote for a commit. A client deletes them if it takes its commit for failed, which a proxy's
@@ -36,9 +39,16 @@ record OwnCopies(Storage context, TableHeader table, boolean deletesAfter503) {
     /** The pages that are read, the row group that is written, and the upload's parts. */
     private static final int COPIES_OF_A_GROUP = 3;
 
-    /** The files to commit, in the same order. */
-    List<ParquetSource> inPlaceOf(List<ParquetSource> files) {
-        return context.scheduler().map(files, PARALLEL_COPIES, file -> atRisk(file) ? copyOf(file) : file);
+    /**
+     * The files to commit, in the same order.
+     *
+     * @param dropped by location, the rows to leave out
+     */
+    List<ParquetSource> inPlaceOf(List<ParquetSource> files, Map<String, RoaringBitmap> dropped) {
+        return context.scheduler().map(files, PARALLEL_COPIES, file -> {
+            RoaringBitmap rows = dropped.getOrDefault(file.location(), new RoaringBitmap());
+            return atRisk(file) || !rows.isEmpty() ? copyOf(file, rows) : file;
+        });
     }
 
     /** The fields that any of a keyed table's new files lacks, if its copy was written anew and has nulls in their place. */
@@ -71,12 +81,12 @@ record OwnCopies(Storage context, TableHeader table, boolean deletesAfter503) {
         return file.location().startsWith(IcebergPaths.toUri(folder).replaceFirst("/*$", "/"));
     }
 
-    private ParquetSource copyOf(ParquetSource file) {
+    private ParquetSource copyOf(ParquetSource file, RoaringBitmap dropped) {
         // Cleanup treats it as it does the client's files, so it goes if it is never committed.
         String location = new TablePaths(table.id()).incoming() + "copies/"
                 + context.scheduler().uniqueName() + "-" + nameOf(file);
-        if (context.parquet().misleadsOthers(file)) {
-            return rewrite(file, location);
+        if (!dropped.isEmpty() || context.parquet().misleadsOthers(file)) {
+            return rewrite(file, dropped, location);
         }
         ObjectInfo original = new ObjectInfo(file.location(), file.size(), Objects.requireNonNull(file.etag()));
         if (!context.store().copyWithin(original, location)) {
@@ -106,7 +116,7 @@ record OwnCopies(Storage context, TableHeader table, boolean deletesAfter503) {
         return name.substring(Math.max(0, name.length() - LONGEST_NAME)).replaceAll("[^A-Za-z0-9._-]", "_");
     }
 
-    private ParquetSource rewrite(ParquetSource file, String location) {
+    private ParquetSource rewrite(ParquetSource file, RoaringBitmap dropped, String location) {
         List<Column> columns = table.schema().columns();
         long bytes = COPIES_OF_A_GROUP * Math.min(2 * file.size(), GROUP_BYTES)
                 + ParquetWriter.pageBytes(columns, file.rows());
@@ -114,7 +124,13 @@ record OwnCopies(Storage context, TableHeader table, boolean deletesAfter503) {
             try (Upload upload = context.store().upload(location)) {
                 ParquetWriter writer = new ParquetWriter(columns, upload, GROUP_BYTES);
                 ParquetReader reader = context.parquet().openForCopy(file);
-                reader.rows(columns).forEachRemaining(writer::write);
+                Iterator<Object[]> rows = reader.rows(columns);
+                for (int position = 0; rows.hasNext(); position++) {
+                    Object[] row = rows.next();
+                    if (!dropped.contains(position)) {
+                        writer.write(row);
+                    }
+                }
                 GeoNotes geometries = new GeoNotes(columns);
                 geometries.add(reader);
                 ParquetSource written = writer.finish(location, geometries.common());

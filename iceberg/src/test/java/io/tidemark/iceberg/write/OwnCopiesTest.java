@@ -76,8 +76,10 @@ class OwnCopiesTest {
                     new SimpleMeterRegistry(),
                     Settings.DEFAULT);
             return new OwnCopies(context, table, false)
-                    .inPlaceOf(List.of(new ParquetSource(
-                            location, size, "etag", footer.length, real.footerChecksum(), 1, Binding.BY_NAME)))
+                    .inPlaceOf(
+                            List.of(new ParquetSource(
+                                    location, size, "etag", footer.length, real.footerChecksum(), 1, Binding.BY_NAME)),
+                            Map.of())
                     .getFirst()
                     .location();
         }
