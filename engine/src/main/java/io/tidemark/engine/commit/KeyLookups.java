@@ -2,6 +2,7 @@ package io.tidemark.engine.commit;
 
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.Probe;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.key.KeyEncoder;
@@ -69,7 +70,7 @@ record KeyLookups(TableState table, TableReader reader, Index index) {
                 ReadOptions.LATEST.withColumns(read.stream().map(Column::name).toList());
         Condition wanted =
                 new Condition.Encoded(keys.stream().map(KeyRange::exactly).toList());
-        try (Answer rows = reader.lookup(index.name(), _ -> wanted, options)) {
+        try (Answer rows = reader.lookup(new Probe(index, wanted), options)) {
             found.accept(rows);
         }
     }

@@ -1,6 +1,7 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
@@ -31,9 +32,10 @@ public record Probe(Index index, Condition condition) implements AddressSearch {
         return Stream.of(this);
     }
 
-    /** For a lookup on a later state, in which the index's name may be another's. */
-    public Condition conditionOn(List<Column> columns) {
-        if (!columns.equals(index.spec().terms().values())) {
+    /** For a lookup on a later state, in which the index's name may be another's, or its columns wider. */
+    Condition conditionOn(IndexSpec named) {
+        if (named.id() != index.id()
+                || !named.terms().values().equals(index.spec().terms().values())) {
             throw ErrorCode.NOT_FOUND.error("Index '" + index.name() + "' has been replaced");
         }
         return condition;

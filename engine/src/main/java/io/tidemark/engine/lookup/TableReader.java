@@ -185,7 +185,7 @@ public final class TableReader {
                         .getFirst();
                 try (Answer answer = begin(
                         index.name(),
-                        _ -> Condition.equalTo(value),
+                        new Probe(index, Condition.equalTo(value))::conditionOn,
                         null,
                         rehearsed(index.spec()).withLimit(1),
                         (_, _) -> _ -> {})) {
@@ -283,9 +283,14 @@ public final class TableReader {
                         trace);
     }
 
-    /** {@code condition} is given the index's columns. */
+    /** Asks whichever index has the name now, and gives {@code condition} its columns. To keep to one index, use a {@link Probe}. */
     public Answer lookup(String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
-        return lookup(indexName, condition, null, options);
+        return lookup(indexName, index -> condition.apply(index.terms().values()), null, options);
+    }
+
+    /** Throws {@code not_found} if the probe's very index is gone. */
+    public Answer lookup(Probe probe, ReadOptions options) {
+        return lookup(probe.index().name(), probe::conditionOn, null, options);
     }
 
     /** Only the rows of some files, by their ids, for a caller that takes them all before it goes on. */
@@ -295,7 +300,7 @@ public final class TableReader {
 
     private Answer lookup(
             String indexName,
-            Function<List<Column>, Condition> condition,
+            Function<IndexSpec, Condition> condition,
             @Nullable LongPredicate files,
             ReadOptions options) {
         warmth.noteLookup();
@@ -333,7 +338,7 @@ public final class TableReader {
     /** @param check of the question, which returns that of the rows' files */
     private Answer begin(
             String indexName,
-            Function<List<Column>, Condition> condition,
+            Function<IndexSpec, Condition> condition,
             @Nullable LongPredicate files,
             ReadOptions options,
             BiFunction<TableState, Question, LongConsumer> check) {
@@ -535,11 +540,11 @@ public final class TableReader {
     private Question question(
             TableState state,
             String indexName,
-            Function<List<Column>, Condition> condition,
+            Function<IndexSpec, Condition> condition,
             @Nullable LongPredicate files,
             ReadOptions options) {
         IndexSpec index = ready(state.index(indexName)).spec();
-        KeyRanges ranges = KeyRanges.of(condition.apply(index.terms().values()), indexName, index);
+        KeyRanges ranges = KeyRanges.of(condition.apply(index), indexName, index);
         AskedColumns asked = AskedColumns.of(state, index, options, readers.cache());
         if (options.order().ofIndex() && index.layout() == Layout.HASH) {
             throw ErrorCode.INVALID.error(
