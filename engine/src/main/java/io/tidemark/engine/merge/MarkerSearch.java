@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 
 /** Finds the markers of keys. It looks only in the runs that are new enough to matter. */
 public record MarkerSearch(Storage node, Ranking table) {
@@ -24,6 +25,13 @@ public record MarkerSearch(Storage node, Ranking table) {
         long[] ranks = new long[leastRanks.size()];
         leastRanks.forEach((key, rank) -> ranks[keys.add(key.high(), key.low())] = rank);
         return among(keys, key -> ranks[key]);
+    }
+
+    /** The same as each key's greatest rank. */
+    public Map<KeyDigest, Long> greatestOf(Map<KeyDigest, Long> leastRanks) {
+        return newerThan(leastRanks).stream()
+                .collect(Collectors.toMap(
+                        marker -> new KeyDigest(marker.high(), marker.low()), Marker::rank, Math::max));
     }
 
     /** @param ignoredUpTo by key, the greatest rank of a marker that may be left out */

@@ -2,16 +2,12 @@ package io.tidemark.engine.repair;
 
 import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
-import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.StorageTask;
 import io.tidemark.engine.task.WritingTask;
-import io.tidemark.format.key.DigestRows;
-import io.tidemark.format.key.KeyDigest;
-import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.part.Ranks;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Rank;
@@ -44,8 +40,6 @@ public record FindSuperseded(
         Output output,
         @Since(6) @Nullable Column latestBy)
         implements StorageTask<FindSuperseded.Done>, WritingTask<FindSuperseded.Done> {
-    static final int ROWS_PER_PASS = 1 << 20;
-
     /** @param folded by file id, how many of the rows that were found must have been in its vector */
     record Done(Map<Long, VectorRef> vectors, Map<Long, Integer> folded) {}
 
@@ -103,40 +97,17 @@ public record FindSuperseded(
     }
 
     private void search(Readers readers, List<Found> found) {
-        DigestRows rows = new DigestRows();
-        Runnable pass = () -> {
-            DigestRows sorted = rows.sorted();
-            rows.clear();
-            later.forEach(other -> compare(readers, sorted, found, other));
-        };
-        for (int i = 0; i < found.size(); i++) {
-            long number = i;
-            readers.forEachKey(found.get(i).dated().file(), keyColumns, (position, bytes, start, end) -> {
-                if (rows.size() == ROWS_PER_PASS) {
-                    pass.run();
-                }
-                rows.add(KeyHash.of(bytes, start, end), Address.of(number, position), KeyDigest.of(bytes, start, end));
-            });
-        }
-        pass.run();
-    }
-
-    private void compare(Readers readers, DigestRows rows, List<Found> found, DatedFile other) {
-        readers.scheduler().giveWay();
-        IntToLongFunction ranks = ranksIn(readers, other);
-        readers.forEachKey(other.file(), keyColumns, (position, bytes, start, end) -> {
-            long hash = KeyHash.of(bytes, start, end);
-            for (int row = rows.firstFrom(hash); row < rows.size() && rows.key(row) == hash; row++) {
-                Found some = found.get((int) Address.fileId(rows.value(row)));
-                int own = Address.position(rows.value(row));
+        new SameKeys(readers, keyColumns).forEach(harmed, later, other -> {
+            IntToLongFunction ranks = ranksIn(readers, other);
+            return (position, file, own) -> {
+                Found some = found.get(file);
                 if (!some.folded().get(own)
                         && other.supersedes(position, some.dated(), own)
-                        && ranks.applyAsLong(position) >= some.ranks().applyAsLong(own)
-                        && rows.digest(row).equals(KeyDigest.of(bytes, start, end))) {
+                        && ranks.applyAsLong(position) >= some.ranks().applyAsLong(own)) {
                     some.dead().set(own);
                     some.folded().set(own, wasFolded(some, own, other.newestWrite()));
                 }
-            }
+            };
         });
     }
 

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -42,7 +43,7 @@ record LostDeletes(Term term, LossInquiry.Proof lost) {
         replace(false);
     }
 
-    /** Rows come back unless a later row with their key is there. */
+    /** Rows come back unless a later row with their key is there, or under {@code latest_by} a newer row or marker. */
     void giveUp() {
         // First, so that no state has such rows without the mark.
         term.record(TableAltered.noting(HeaderNote.REVIVED_ROWS, true));
@@ -108,16 +109,20 @@ record LostDeletes(Term term, LossInquiry.Proof lost) {
         try (Job job = Job.pinned(term, Pin.Kind.SETTLE, Duration.ZERO)) {
             TableState state = job.snapshot();
             Map<Long, VectorRef> vectors = new TreeMap<>();
+            Map<Long, Integer> folded = new TreeMap<>();
             for (FindSuperseded.Done done : search(job, atAnyCost)) {
-                done.vectors().forEach((id, vector) -> {
-                    DataFile file = Objects.requireNonNull(state.file(id));
-                    if (atAnyCost
-                            ? lostVector(file) || vector.deadRows() > file.deadRows()
-                            : Objects.equals(done.folded().get(id), file.deadRows())) {
-                        vectors.put(id, vector);
-                    }
-                });
+                vectors.putAll(done.vectors());
+                folded.putAll(done.folded());
             }
+            if (atAnyCost && state.schema().ranked()) {
+                rankAgain(job, vectors).forEach(done -> vectors.putAll(done.vectors()));
+            }
+            vectors.entrySet().removeIf(found -> {
+                DataFile file = Objects.requireNonNull(state.file(found.getKey()));
+                return atAnyCost
+                        ? !lostVector(file) && found.getValue().deadRows() <= file.deadRows()
+                        : !Objects.equals(folded.get(file.id()), file.deadRows());
+            });
             boolean onlyHistoryNeedsThem =
                     state.filesAt(state.instant(), FileTrait.WITH_VECTOR).noneMatch(this::lostVector)
                             && state.retainedFiles(FileTrait.WITH_VECTOR).anyMatch(this::lostVector);
@@ -137,12 +142,7 @@ record LostDeletes(Term term, LossInquiry.Proof lost) {
         List<DeleteLogShard> lostShards = lostShards(state);
         Predicate<DataFile> lostLog = file -> isInAny(lostShards, file);
         Function<DataFile, DatedFile> dated = file -> DatedFile.of(state, file, lostVector(file), lostLog.test(file));
-        LoggedDeletes log = new LoggedDeletes(
-                state.tail().log().runs().values().stream()
-                        .map(run ->
-                                new DeleteLogRun(run.through(), run.sinceMillis(), run.reviewed(), soundShards(run)))
-                        .toList(),
-                state.tail().log().through());
+        LoggedDeletes log = soundLog(state);
         // Only a whole log tells which of a file's superseded rows were in its vector.
         List<DataFile> harmed = state.listed(state.filesAt(state.instant(), FileQuery.ANY)
                 .filter(file -> lostLog.test(file) ? withLog : lostVector(file)));
@@ -155,7 +155,7 @@ record LostDeletes(Term term, LossInquiry.Proof lost) {
                 .map(dated)
                 .filter(file -> state.schema().keyed() && file.newestWrite() > knownOfAll));
         TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
-        return job.awaitAll(Groups.ofRows(harmed, FindSuperseded.ROWS_PER_PASS, IndexTasks.FILES_PER_TASK).stream()
+        return job.awaitAll(Groups.ofRows(harmed, SameKeys.ROWS_PER_PASS, IndexTasks.FILES_PER_TASK).stream()
                 .map(group -> group.stream().map(dated).toList())
                 .map(group -> {
                     long known = group.stream()
@@ -176,6 +176,51 @@ record LostDeletes(Term term, LossInquiry.Proof lost) {
                             tasks);
                 })
                 .toList());
+    }
+
+    /**
+     * The tail still knows which of its rows are ignored and which rows it replaces, so only the settled rows are ranked.
+     *
+     * @param found the vectors so far of all files that have lost deletes
+     */
+    private List<FindOutranked.Done> rankAgain(Job job, Map<Long, VectorRef> found) {
+        TableState state = job.snapshot();
+        long through = state.tail().log().through();
+        Function<DataFile, DatedFile> dated = file -> DatedFile.of(
+                state, found.get(file.id()) instanceof VectorRef vector ? file.withVector(vector) : file, false, false);
+        List<DatedFile> settled = state.listed(
+                state.filesAt(state.instant(), FileQuery.ANY).map(dated).filter(file -> file.newestWrite() <= through));
+        List<DatedFile> rivals = settled.stream()
+                .filter(file -> file.settledThrough() >= through)
+                .toList();
+        List<DataFile> harmed = settled.stream()
+                .map(DatedFile::file)
+                .filter(file -> found.containsKey(file.id()))
+                .toList();
+        TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
+        return job.awaitAll(Groups.ofRows(harmed, SameKeys.ROWS_PER_PASS, IndexTasks.FILES_PER_TASK).stream()
+                .map(group -> new FindOutranked(
+                        state.schema(),
+                        group.stream().map(dated).toList(),
+                        rivals,
+                        List.copyOf(found.keySet()),
+                        soundLog(state),
+                        state.tail().ranks(),
+                        job.output()))
+                // Below that level a worker may not know the task.
+                .map(task -> state.header().level() < FindOutranked.FEATURE_LEVEL
+                        ? CompletableFuture.completedFuture(task.run(term.node()))
+                        : job.run(task, tasks))
+                .toList());
+    }
+
+    private LoggedDeletes soundLog(TableState state) {
+        return new LoggedDeletes(
+                state.tail().log().runs().values().stream()
+                        .map(run ->
+                                new DeleteLogRun(run.through(), run.sinceMillis(), run.reviewed(), soundShards(run)))
+                        .toList(),
+                state.tail().log().through());
     }
 
     private void dropShards(Job job) {

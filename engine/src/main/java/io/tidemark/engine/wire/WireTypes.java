@@ -51,6 +51,7 @@ import io.tidemark.engine.lookup.ProbeHashes;
 import io.tidemark.engine.plan.ReadBounds;
 import io.tidemark.engine.receipts.ReadReceipts;
 import io.tidemark.engine.repair.ExamineFiles;
+import io.tidemark.engine.repair.FindOutranked;
 import io.tidemark.engine.repair.FindSuperseded;
 import io.tidemark.engine.repair.ReadLiveness;
 import io.tidemark.engine.repair.SumFiles;
@@ -87,6 +88,7 @@ public final class WireTypes implements Smile.Subtypes {
             CarryDeletes.class,
             CompactFiles.class,
             ExamineFiles.class,
+            FindOutranked.class,
             FindSuperseded.class,
             ReadLiveness.class,
             ReadReceipts.class,

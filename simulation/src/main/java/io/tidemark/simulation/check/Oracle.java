@@ -529,7 +529,7 @@ public final class Oracle implements StoreWatcher {
                             model.mirror(instant, snapshot.id(), followed.rowsOf(snapshot.id())));
         }
         world.note(() -> "instant " + after.instant() + ": " + change);
-        if (change instanceof Committed commit) {
+        if (change instanceof Committed commit && !marksGivenUpDeletes(commit)) {
             String id = commit.claim().requestId();
             Violation.unless(!refused.contains(id), () -> "Request " + id + " was refused, and then committed");
             Map<Integer, Positions> ignored =
@@ -583,6 +583,11 @@ public final class Oracle implements StoreWatcher {
         world.reachIf(!after.tail().log().behind().isEmpty(), RarePath.FILE_LEFT_BEHIND);
         auditor.afterRecord(change, after);
         watchers.forEach(watcher -> watcher.accept(change, after));
+    }
+
+    /** No client asks for that commit. The model keeps its rows, so one that comes back is a violation. */
+    private static boolean marksGivenUpDeletes(Committed commit) {
+        return commit.parts().isEmpty() && commit.claim().requestId().startsWith("gave-up-deletes-");
     }
 
     private void noteMerges(Committed commit, Write write) {
