@@ -71,6 +71,7 @@ public record DeleteWhere(Deletion deletion, long firstSeen) implements Sequence
 
     @Override
     public Done answer(Leadership leader) {
+        leader.reservations().giveWayToAll();
         long instant = leader.jobs().deletions().delete(deletion, firstSeen);
         TakenFiles receipts =
                 new TakenFiles(leader.term().node(), leader.term().state(), leader.term()::confirmedState);

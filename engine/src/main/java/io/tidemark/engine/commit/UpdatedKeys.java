@@ -7,6 +7,7 @@ import io.tidemark.core.HeapRoom;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.deletion.DoomedRows;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.merge.MarkerSearch;
@@ -25,7 +26,6 @@ import io.tidemark.format.schema.Rank;
 import io.tidemark.format.schema.RowSize;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.state.FileSet;
-import io.tidemark.timeline.state.Marker;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
@@ -40,7 +40,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** The keys that a commit updates. It holds the commit's own writes to them, and reads the table's rows a batch at a time. */
 final class UpdatedKeys {
@@ -50,6 +49,16 @@ final class UpdatedKeys {
     private static final long BYTES_PER_BATCH = Heap.OF_PROCESS.sizeOf(HeapAccount.ALL) / 128;
 
     private static final long PART_BYTES = Math.min(256 << 20, Heap.OF_PROCESS.sizeOf(HeapAccount.ALL) / 16);
+
+    /** A deletion kills by position, so the values of a row that was rewritten under it would outlive it. */
+    static final class AwaitsDeletion extends RuntimeException {
+        final long pin;
+
+        AwaitsDeletion(long pin) {
+            super(null, null, false, false);
+            this.pin = pin;
+        }
+    }
 
     private final Leadership leader;
     private final Storage node;
@@ -109,14 +118,19 @@ final class UpdatedKeys {
                 .toList();
     }
 
-    /** Writes the rows that some of the keys end with, as a writer would have. Returns the tokens of those parts. */
+    /**
+     * Writes the rows that some of the keys end with, as a writer would have. Returns the tokens of those parts.
+     *
+     * @throws AwaitsDeletion if one that is under way would take a row of theirs
+     */
     List<PartToken> merge(Collection<KeyDigest> some) {
         TableState state = leader.term().state();
+        DoomedRows doomed = new DoomedRows(state);
         FileSet.Totals live = state.files().live();
         int batch =
                 Math.clamp(BYTES_PER_BATCH / (BYTES_PER_WRITE + live.bytes() / Math.max(1, live.rows())), 64, 1 << 18);
         Iterator<Object[]> rows = Groups.ofSize(List.copyOf(some), batch).stream()
-                .flatMap(group -> mergeBatch(state.header(), group).stream())
+                .flatMap(group -> mergeBatch(state.header(), group, doomed).stream())
                 .iterator();
         if (!rows.hasNext()) {
             return List.of();
@@ -134,7 +148,7 @@ final class UpdatedKeys {
         }
     }
 
-    private List<Object[]> mergeBatch(TableHeader table, List<KeyDigest> batch) {
+    private List<Object[]> mergeBatch(TableHeader table, List<KeyDigest> batch, DoomedRows doomed) {
         node.scheduler().betweenSteps();
         Map<KeyDigest, List<Object[]>> stored = new HashMap<>();
         new LiveRows(leader, () -> {})
@@ -150,6 +164,11 @@ final class UpdatedKeys {
         Map<KeyDigest, Long> markers = table.schema().ranked() ? markersOf(batch) : Map.of();
         List<Object[]> merged = new ArrayList<>();
         for (KeyDigest key : batch) {
+            for (Object[] row : stored.getOrDefault(key, List.of())) {
+                doomed.deletionOf(row).ifPresent(pin -> {
+                    throw new AwaitsDeletion(pin);
+                });
+            }
             List<Object[]> rows =
                     get(key).merge(table, stored.getOrDefault(key, List.of()), markers.getOrDefault(key, Rank.LEAST));
             if (rows.size() > 1) {
@@ -166,10 +185,7 @@ final class UpdatedKeys {
         Map<KeyDigest, Long> least = new LinkedHashMap<>();
         batch.forEach(key -> least.put(key, get(key).leastRank()));
         try {
-            return new MarkerSearch(node, leader.term().state().tail().ranks())
-                    .newerThan(least).stream()
-                            .collect(Collectors.toMap(
-                                    marker -> new KeyDigest(marker.high(), marker.low()), Marker::rank, Math::max));
+            return new MarkerSearch(node, leader.term().state().tail().ranks()).greatestOf(least);
         } catch (DamagedObjectException lostOrMerged) {
             throw LiveRows.unread(lostOrMerged);
         }

@@ -6,6 +6,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.command.CommitQueue;
 import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.deletion.DoomedRows;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.merge.KeyReservations.Reservation;
 import io.tidemark.format.key.KeyDigest;
@@ -23,6 +24,7 @@ import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,12 +36,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Records a commit that has updates. Whole rows take their place, merged from the table's, so that nothing else knows of updates.
  * A key that another commit writes meanwhile is merged again, into a further part, until the lock finds that none was.
+ * If a deletion by condition would take one of the rows, the commit comes after that deletion.
  */
 public final class UpdatingCommit {
     public static final int FEATURE_LEVEL = 6;
 
     private static final int MERGES_BEFORE_RESERVING = 2;
     private static final int PARALLEL_READS = 16;
+
+    /** Less than its caller waits, who then hears why. */
+    private static final Duration WAIT_FOR_A_DELETION = Duration.ofSeconds(10);
 
     /** Records a commit of whole rows and deletes, unless {@code check} throws under the lock. */
     interface Recording {
@@ -79,6 +85,23 @@ public final class UpdatingCommit {
     }
 
     Outcome record(Committed change, Recording next) {
+        int offered = parts.size();
+        while (true) {
+            try {
+                return mergeAndRecord(change, next);
+            } catch (UpdatedKeys.AwaitsDeletion earlier) {
+                parts.subList(offered, parts.size()).clear();
+                uploads.clear();
+                if (!term.awaitCondition(
+                        WAIT_FOR_A_DELETION, () -> !term.state().pins().containsKey(earlier.pin))) {
+                    throw ErrorCode.UNAVAILABLE.error(
+                            "The update must wait for a deletion by condition that matches one of its rows. Repeat the request.");
+                }
+            }
+        }
+    }
+
+    private Outcome mergeAndRecord(Committed change, Recording next) {
         Reservation reserved = null;
         try (CommitQueue.Watch watch = leader.commitQueue().watch()) {
             Set<KeyDigest> stale = new LinkedHashSet<>(keys.all());
@@ -89,7 +112,8 @@ public final class UpdatingCommit {
                 TableState seen = term.state();
                 List<KeyDigest> contested = contestedBy(watch.takeNew());
                 stale.addAll(contested);
-                if (HeaderNote.LAST_DELETION.in(seen.header()).orElse(0L) > mergedAt) {
+                if (HeaderNote.LAST_DELETION.in(seen.header()).orElse(0L) > mergedAt
+                        || DoomedRows.anyBegunAfter(mergedAt, seen)) {
                     stale.addAll(keys.all());
                 }
                 if (stale.isEmpty()) {
@@ -146,10 +170,11 @@ public final class UpdatingCommit {
         }
     }
 
-    /** It passes if no write after the instant can have changed the row of one of the keys. */
+    /** It passes if no write or deletion after the instant can concern the row of one of the keys. */
     private Consumer<TableState> checkFrom(long instant, @Nullable Reservation reserved) {
         return state -> {
             boolean contested = state.horizon() > instant
+                    || DoomedRows.anyBegunAfter(instant, state)
                     || !SnapshotTerms.writesOutsideTheTail(state, instant).isEmpty()
                     || state.tail().keysBetween(instant, state.instant()).stream()
                             .anyMatch(this::mayShareAKey);

@@ -12,11 +12,15 @@ import java.util.function.Supplier;
 
 /**
  * An update must be merged again whenever another commit writes one of its keys first, which for a hot key would never end. So
- * after a few tries it reserves its keys, and commits that share one let it go first. No answer rests on this.
+ * after a few tries it reserves its keys, and commits that share one let it go first. So do deletions by condition, after each of
+ * which it must read all its rows again. No answer rests on this.
  */
 public final class KeyReservations {
     /** An update whose reads have stalled holds nobody up for longer. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
+
+    /** A deletion may take long anyway, and must outwait the merge of a large update. */
+    private static final Duration LONGEST_WAIT_OF_A_DELETION = Duration.ofMinutes(1);
 
     public final class Reservation implements AutoCloseable {
         private final LongPredicate hashes;
@@ -51,6 +55,13 @@ public final class KeyReservations {
             }
         }
         return own;
+    }
+
+    /** For a deletion that is about to begin. */
+    public void giveWayToAll() {
+        scheduler.awaitDone(
+                CompletableFuture.allOf(open.stream().map(other -> other.ended).toArray(CompletableFuture<?>[]::new)),
+                LONGEST_WAIT_OF_A_DELETION);
     }
 
     /** @param hashes of a commit's keys. They are asked for only if some are reserved. */

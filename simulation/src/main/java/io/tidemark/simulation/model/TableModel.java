@@ -36,6 +36,9 @@ public final class TableModel {
 
     private final List<TimedDelete> timedDeletes = new ArrayList<>();
 
+    /** The very rows that updates have taken values from. */
+    private final Set<List<@Nullable Object>> updatedRows = Collections.newSetFromMap(new IdentityHashMap<>());
+
     private record TimedDelete(List<@Nullable Object> key, Object time, long instant) {}
 
     /**
@@ -154,6 +157,9 @@ public final class TableModel {
         }
         List<List<@Nullable Object>> made =
                 cargo.kind() == Cargo.Kind.UPDATES ? updated(rows, given, cargo.named()) : List.of(given);
+        if (cargo.kind() == Cargo.Kind.UPDATES) {
+            rowsOf(rows, key).forEach(updatedRows::add);
+        }
         if (!keyPositions.isEmpty() && !firstImport) {
             remove(rows, key);
         }
@@ -212,6 +218,9 @@ public final class TableModel {
                 () -> "Deletion " + requestId + " ran a second time, at " + instant);
         Set<List<@Nullable Object>> matched = Collections.newSetFromMap(new IdentityHashMap<>());
         rowsAt(matchedAt).stream().filter(condition).forEach(matched::add);
+        Violation.unless(
+                matched.stream().noneMatch(updatedRows::contains),
+                () -> "An update carried a row past deletion " + requestId + ", at " + instant);
         rowsByInstant.put(
                 instant,
                 rowsAt(instant).stream().filter(row -> !matched.contains(row)).toList());

@@ -93,6 +93,12 @@ final class MergeMutations {
                             new Edit("FindSuperseded", "ranks.applyAsLong(position) >=", "Long.MAX_VALUE >="))
                     .shownBy("MergedWritesTest#aRepair*"),
             new Mutation(
+                            "late-give-up",
+                            "Giving up deletes leaves each key one row, and none that a marker keeps out",
+                            "Go by the order of commits alone",
+                            new Edit("LostDeletes", "atAnyCost && state.schema().ranked()", "false"))
+                    .shownBy("MergedWritesTest#givingUp*"),
+            new Mutation(
                     "update-rivals",
                     "An update is merged again for the keys that a queued commit has written",
                     "Pass those over",
@@ -114,7 +120,25 @@ final class MergeMutations {
                             "An update is merged again after a deletion by condition",
                             "Keep the deleted values",
                             new Edit("UpdatingCommit", ".orElse(0L) > mergedAt", ".orElse(0L) < 0"))
-                    .shownBy("MergedWritesTest#anUpdateBringsBack*"));
+                    .shownBy("MergedWritesTest#anUpdateBringsBack*"),
+            new Mutation(
+                            "update-waits",
+                            "An update waits for a running deletion that matches one of its rows",
+                            "Carry the row past it",
+                            new Edit("UpdatedKeys", "throw new AwaitsDeletion(pin);", ""))
+                    .shownBy("MergedWritesTest#anUpdateComesAfter*"),
+            new Mutation(
+                            "update-begun",
+                            "An update is held to a deletion that began after it read its rows",
+                            "Know only the earlier ones",
+                            new Edit("DoomedRows", "pin.id() > instant", "false"))
+                    .shownBy("MergedWritesTest#anUpdateComesAfter*"),
+            new Mutation(
+                            "key-index-id",
+                            "A commit's lookups keep to the very index that it chose",
+                            "Take any index of that name",
+                            new Edit("Probe", "throw ErrorCode.NOT_FOUND", "ErrorCode.NOT_FOUND"))
+                    .shownBy("MergedWritesTest#aLookupOfAChosen*"));
 
     private MergeMutations() {}
 }

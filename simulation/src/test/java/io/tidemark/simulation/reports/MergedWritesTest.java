@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.Compact;
+import io.tidemark.engine.command.DropIndex;
 import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.Probe;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.repair.NewDeletes;
 import io.tidemark.format.part.PartKind;
@@ -16,9 +18,11 @@ import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.model.Cargo;
 import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
@@ -36,6 +40,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Late rows, markers and updates, in the orders that random runs seldom meet. The oracle checks every instant. */
 class MergedWritesTest {
@@ -160,6 +166,80 @@ class MergedWritesTest {
         updateBesideADeletion(false);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anUpdateComesAfterARunningDeletionOfItsRow(boolean readsFirst) {
+        Story.tell(PLAIN, story -> {
+            long written = story.write(row(1, 1L, "new", "LHR"), row(2, 1L, "new", "EDI"));
+            story.build(Layout.SORTED, "depot");
+            Write update = story.request(setStatus(story, 1, "out"));
+            Hold merge = story.hold(call -> readsFirst && storesMergedRows(call));
+            CompletableFuture<Long> early = readsFirst ? story.meanwhile(writer -> writer.commit(update)) : null;
+            if (readsFirst) {
+                story.reach(merge);
+            }
+            Hold search = story.hold(Story.workerStores(".vectors"));
+            Question lhr = Question.of(PLAIN, story.state().index("depot"), Condition.equalTo("LHR"));
+            CompletableFuture<Long> deleted = story.meanwhile(owner -> owner.deleteWhere("lhr", lhr));
+            story.reach(search);
+            merge.release();
+            CompletableFuture<Long> updated = early != null ? early : story.meanwhile(writer -> writer.commit(update));
+            long other = story.commit(setStatus(story, 2, "held"));
+            story.client.process().sleep(Duration.ofMillis(500));
+            search.release();
+
+            assertThat(List.of(written, other, story.outcomeOf(deleted), story.outcomeOf(updated)))
+                    .isSorted();
+            assertThat(rows(story))
+                    .containsExactlyInAnyOrder(Arrays.asList(1, null, "out"), List.of(2, 1L, "held", "EDI"));
+        });
+    }
+
+    @Test
+    void anUpdateCommitsThoughDeletionsNeverPause() {
+        Story.tell(Story.ofQuickNodes(1, PLAIN), 2, story -> {
+            story.write(row(1, 1L, "new", "LHR"));
+            story.build(Layout.SORTED, "depot");
+            Question none = Question.of(PLAIN, story.state().index("depot"), Condition.equalTo("EDI"));
+            Write update = story.request(setStatus(story, 1, "out"));
+            Hold merge = story.hold(MergedWritesTest::storesMergedRows);
+            CompletableFuture<Long> updated = story.meanwhile(writer -> writer.commit(update));
+            int deletions = 0;
+            for (; !updated.isDone() && deletions < 6; deletions++) {
+                story.reach(merge);
+                story.write(row(2, 1L, "new", "EDI"));
+                String id = "edi-" + deletions;
+                story.meanwhile(owner -> owner.deleteWhere(id, none));
+                story.client.process().sleep(Duration.ofSeconds(1));
+                Hold held = merge;
+                merge = story.hold(MergedWritesTest::storesMergedRows);
+                held.release();
+                story.client.process().sleep(Duration.ofSeconds(1));
+            }
+            merge.release();
+
+            assertThat(deletions).isEqualTo(3);
+        });
+    }
+
+    @Test
+    void aLookupOfAChosenIndexTakesNoOtherOfItsName() {
+        Story.tell(RANKED, story -> {
+            story.write(row(1, 9L, "new", "LHR"));
+            story.build(Layout.SORTED, "depot");
+            Probe chosen = new Probe(story.state().index("depot"), Condition.equalTo("LHR"));
+            story.client.execute(new DropIndex(chosen.index().id()));
+            story.client.plan("depot", List.of("status"), Layout.SORTED, 0);
+            story.awaitIndexes();
+
+            assertThatThrownBy(() -> story.client.ask(
+                            "lookup",
+                            (server, _) -> Reply.drain(
+                                    server.reader(Cluster.TABLE).lookup(chosen, ReadOptions.LATEST), () -> {})))
+                    .hasMessageContaining("has been replaced");
+        });
+    }
+
     @Test
     void anUpdateDoesNotChooseAmongTheRowsOfAKey() {
         Story.tell(PLAIN, story -> {
@@ -257,12 +337,43 @@ class MergedWritesTest {
         });
     }
 
+    @Test
+    void givingUpDeletesBringsBackNoRowThatANewerOneOrAMarkerKeepsOut() {
+        Story.tell(1, RANKED, Retention.DEFAULT, Settings.DEFAULT.with(Map.of("file_rows", "40")), story -> {
+            story.commit(fileWith(story, 100, row(1, 9L, "newest", null)));
+            story.commit(deleteUpTo(story, 2, 9));
+            List<Long> harmed = List.of(
+                    story.commit(fileWith(story, 200, row(1, 4L, "late", null))),
+                    story.commit(fileWith(story, 300, row(2, 4L, "kept out", null))),
+                    story.commit(fileWith(story, 400, row(3, 9L, "deleted", null))),
+                    story.commit(fileWith(story, 500, row(4, 9L, "newest", null), row(4, 4L, "late", null))));
+            story.delete(3);
+            story.commit(fileWith(story, 600, row(3, 4L, "begun again", null)));
+            story.client.execute(new Compact(false));
+            List<String> vectors = harmed.stream()
+                    .flatMap(commit -> story.state().files().addedAt(commit).stream())
+                    .map(file -> Objects.requireNonNull(file.vector()).slice().location())
+                    .distinct()
+                    .toList();
+            vectors.stream()
+                    .flatMap(vector -> Stream.of(vector, Twins.of(vector), NewDeletes.spareOf(vector)))
+                    .forEach(story.cluster.oracle()::sabotage);
+            story.cluster.oracle().expectRepairs((_, _) -> true);
+            story.client.execute(new Repair(vectors, false, false));
+
+            assertThat(rows(story))
+                    .filteredOn(row -> !"other".equals(row.get(2)))
+                    .containsExactlyInAnyOrder(
+                            List.of(1, 9L, "newest"), List.of(3, 4L, "begun again"), List.of(4, 9L, "newest"));
+        });
+    }
+
     /** Too large and too whole for compaction. */
-    private static Cargo fileWith(Story story, int firstOther, Object[] row) {
+    private static Cargo fileWith(Story story, int firstOther, Object[]... rows) {
         return story.client.writeFile(
                 RANKED,
                 Stream.concat(
-                                Stream.<Object[]>of(row),
+                                Stream.of(rows),
                                 IntStream.range(firstOther, firstOther + 30).mapToObj(id -> row(id, 1L, "other", null)))
                         .toList());
     }
