@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Heap;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.ListPage;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
@@ -166,16 +167,17 @@ public final class FileRoom {
                 if (limit < Integer.MAX_VALUE) {
                     return store.list(folder, limit);
                 }
-                List<ObjectInfo> first = store.list(folder, FEW_FILES);
-                if (first.size() < FEW_FILES) {
+                ListPage page = store.page(folder, ListPage.START, FEW_FILES);
+                List<ObjectInfo> first = page.objects();
+                if (page.next() == null) {
                     return first;
                 }
-                ParallelListing listing = new ParallelListing(store, scheduler, folder);
+                ParallelListing listing = new ParallelListing(store, scheduler, folder, page);
                 int most = mostNames(first);
                 int few = most / SHORT_LISTINGS_AT_ONCE;
                 // A bucket's pages mostly wait, so its short listings do not take turns.
                 if (Locations.isS3Uri(folder) && few > first.size()) {
-                    List<ObjectInfo> some = listing.after(first, few);
+                    List<ObjectInfo> some = listing.upTo(few);
                     if (some.size() <= few) {
                         return some;
                     }
@@ -199,7 +201,7 @@ public final class FileRoom {
 
     private List<ObjectInfo> whole(ParallelListing listing, String folder, List<ObjectInfo> first) {
         int most = mostNames(first);
-        List<ObjectInfo> listed = listing.after(first, most);
+        List<ObjectInfo> listed = listing.upTo(most);
         if (listed.size() > most) {
             throw refuse("take " + folder + ", which has over " + most + " files");
         }

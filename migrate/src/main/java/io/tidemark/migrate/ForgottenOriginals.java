@@ -9,7 +9,7 @@ import io.tidemark.engine.cleanup.Unerased;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.receipts.RunOfReceipts;
 import io.tidemark.store.ImportPolicy;
-import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ListPage;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
@@ -65,21 +65,12 @@ record ForgottenOriginals(Storage node, TableState table) {
     }
 
     private void search(String place, Set<Long> sought, List<String> found) {
-        String after = place;
-        for (int listings = 0; listings < MOST_LISTINGS_OF_A_PLACE && !sought.isEmpty(); listings++) {
-            List<String> some = node.store().listAfter(place, after, OBJECTS_AT_ONCE).stream()
-                    .map(ObjectInfo::location)
-                    .toList();
-            for (String location : some) {
-                if (sought.remove(FileVersion.pathOf(location))) {
-                    found.add(location);
-                }
-            }
-            if (some.size() < OBJECTS_AT_ONCE) {
-                return;
-            }
-            after = some.getLast();
-        }
+        ListPage.allOf(node.store(), place, OBJECTS_AT_ONCE)
+                .limit(MOST_LISTINGS_OF_A_PLACE)
+                .takeWhile(_ -> !sought.isEmpty())
+                .forEach(some -> some.stream()
+                        .filter(location -> sought.remove(FileVersion.pathOf(location)))
+                        .forEach(found::add));
     }
 
     /** The digests of the paths that were taken, and that neither the table nor a list has. */

@@ -58,6 +58,15 @@ public final class MinioServer implements AutoCloseable {
 
     /** @param launcher goes before the command, as in {@code taskset -c 0-3} */
     public static MinioServer start(Path folder, List<String> launcher) {
+        return start(folder, launcher, "data");
+    }
+
+    /** Several drives are MinIO's usual layout, and it lists them otherwise than one. */
+    public static MinioServer startWithDrives(Path folder, int drives) {
+        return start(folder, List.of(), "data/{1..." + drives + "}");
+    }
+
+    private static MinioServer start(Path folder, List<String> launcher, String drives) {
         Path program = program()
                 .orElseThrow(
                         () -> ErrorCode.INVALID.error(
@@ -66,7 +75,7 @@ public final class MinioServer implements AutoCloseable {
         try {
             // Another process can take the port between our choosing it and MinIO's binding it.
             for (int attempt = 0; attempt < PORT_ATTEMPTS; attempt++) {
-                MinioServer server = launch(program, folder.toAbsolutePath(), launcher);
+                MinioServer server = launch(program, folder.toAbsolutePath(), launcher, drives);
                 if (server.awaitReady()) {
                     return server;
                 }
@@ -135,25 +144,34 @@ public final class MinioServer implements AutoCloseable {
         }
     }
 
-    private static MinioServer launch(Path program, Path folder, List<String> launcher) throws IOException {
+    private static MinioServer launch(Path program, Path folder, List<String> launcher, String drives)
+            throws IOException {
         String address;
         try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
             address = "127.0.0.1:" + free.getLocalPort();
         }
-        Path data = Files.createDirectories(folder.resolve("data"));
+        Files.createDirectories(folder.resolve("data"));
         List<String> command = new ArrayList<>(launcher);
         command.addAll(List.of(program.toString(), "server", "--quiet", "--address", address));
-        command.addAll(List.of("--certs-dir", folder.resolve("certs").toString(), data.toString()));
+        command.addAll(List.of("--certs-dir", folder.resolve("certs").toString(), folder + "/" + drives));
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(folder.resolve("minio.log").toFile());
         builder.environment()
                 .putAll(Map.of(
-                        "MINIO_ROOT_USER", ACCESS_KEY,
-                        "MINIO_ROOT_PASSWORD", SECRET_KEY,
-                        "MINIO_UPDATE", "off",
-                        "MINIO_BROWSER", "off",
-                        "MINIO_CALLHOME_ENABLE", "off"));
+                        "MINIO_ROOT_USER",
+                        ACCESS_KEY,
+                        "MINIO_ROOT_PASSWORD",
+                        SECRET_KEY,
+                        "MINIO_UPDATE",
+                        "off",
+                        "MINIO_BROWSER",
+                        "off",
+                        // Otherwise it refuses drives on the system's own disk.
+                        "MINIO_CI_CD",
+                        "on",
+                        "MINIO_CALLHOME_ENABLE",
+                        "off"));
         return new MinioServer(builder.start(), URI.create("http://" + address));
     }
 

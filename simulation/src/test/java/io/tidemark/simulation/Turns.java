@@ -14,6 +14,7 @@ import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.World;
 import io.tidemark.store.Capabilities;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.ListPage;
 import io.tidemark.store.Locations;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectEnd;
@@ -296,6 +297,11 @@ public final class Turns {
         @Override
         public List<ObjectInfo> list(String folder, int limit) {
             return holder(folder).list(folder, limit);
+        }
+
+        @Override
+        public ListPage page(String folder, String from, int limit) {
+            return holder(folder).page(folder, from, limit);
         }
 
         @Override

@@ -13,11 +13,14 @@ import io.tidemark.store.health.WatchedStore;
 import io.tidemark.store.s3.S3Errors;
 import io.tidemark.store.s3.S3Store;
 import java.net.URI;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster's stores seen as one: each location goes to the store that the layout gives it. */
 public final class ClusterStore implements ObjectStore {
+    /** In place of the continuation of a store whose listing has ended. */
+    private static final String LISTED = "listed";
+
     private static final String TABLES = "tables/";
     private static final String UPLOADS = "/uploads/";
     private static final String INCOMING = "incoming/";
@@ -276,11 +282,48 @@ public final class ClusterStore implements ObjectStore {
             return listing.apply(holder(folder));
         }
         return allUsed(holdersBelow(folder)).stream()
-                .flatMap(store -> listing.apply(store).stream()
-                        .filter(info -> store.equals(main) || !info.location().startsWith(LayoutDescriptor.FOLDER)))
+                .flatMap(store -> listing.apply(store).stream().filter(info -> isOfTheCluster(store, info)))
                 .sorted(Comparator.comparing(ObjectInfo::location))
                 .limit(limit)
                 .toList();
+    }
+
+    /** Where several stores share the folder, each has an equal part of a page, and the place in it is a line of {@code next}. */
+    @Override
+    public ListPage page(String folder, String from, int limit) {
+        if (!folder.isEmpty() && !folder.startsWith(TABLES)) {
+            return holder(folder).page(folder, from, limit);
+        }
+        List<WatchedStore> holders = holdersBelow(folder);
+        List<WatchedStore> used = allUsed(holders);
+        List<String> places = ListPage.nameIn(from, folder).isPresent()
+                ? Collections.nCopies(holders.size(), from)
+                : from.lines()
+                        .skip(1)
+                        .map(line -> URLDecoder.decode(line, StandardCharsets.UTF_8))
+                        .toList();
+        List<ObjectInfo> found = new ArrayList<>();
+        List<String> next = new ArrayList<>();
+        for (int i = 0; i < holders.size(); i++) {
+            WatchedStore store = holders.get(i);
+            ListPage page = used.contains(store) && !places.get(i).equals(LISTED)
+                    ? store.page(folder, places.get(i), Math.max(1, limit / used.size()))
+                    : new ListPage(List.of(), null);
+            page.objects().stream().filter(info -> isOfTheCluster(store, info)).forEach(found::add);
+            next.add(Objects.requireNonNullElse(page.next(), LISTED));
+        }
+        found.sort(Comparator.comparing(ObjectInfo::location));
+        return new ListPage(
+                found,
+                next.stream().allMatch(LISTED::equals)
+                        ? null
+                        : next.stream()
+                                .map(place -> URLEncoder.encode(place, StandardCharsets.UTF_8))
+                                .collect(Collectors.joining("\n", "stores\n", "")));
+    }
+
+    private boolean isOfTheCluster(WatchedStore store, ObjectInfo info) {
+        return store.equals(main) || !info.location().startsWith(LayoutDescriptor.FOLDER);
     }
 
     @Override

@@ -119,7 +119,23 @@ public interface ObjectStore extends AutoCloseable {
     /** The first {@code limit} objects, in name order, below a folder whose name ends in a slash. */
     List<ObjectInfo> list(String folder, int limit);
 
-    /** As {@link #list}, from the first name after {@code after}. A bucket then need not step over what was deleted before it. */
+    /**
+     * Up to {@code limit} objects below a folder. This is how to go through a folder that one {@link #list} should not hold.
+     *
+     * @param from {@link ListPage#START}, a page's {@code next}, or {@link ListPage#after} a name
+     */
+    default ListPage page(String folder, String from, int limit) {
+        return ListPage.endingByName(
+                from.equals(ListPage.START)
+                        ? list(folder, limit)
+                        : listAfter(folder, ListPage.nameIn(from, folder).orElseThrow(), limit),
+                limit);
+    }
+
+    /**
+     * As {@link #list}, from the first name after {@code after}. A bucket then need not step over what was deleted before it. It is
+     * exact only among names of one pattern, such as a log's numbers. Among others a bucket may pass over some, or end early.
+     */
     default List<ObjectInfo> listAfter(String folder, String after, int limit) {
         return list(folder, Integer.MAX_VALUE).stream()
                 .filter(found -> found.location().compareTo(after) > 0)

@@ -96,6 +96,8 @@ class ClusterStoreTest extends StoreContract {
             assertThat(joined.config()).isEqualTo(wanted);
             keys.forEach(key -> joined.put(key, new byte[1]));
             assertThat(joined.list("tables/t/", 100)).map(ObjectInfo::location).isEqualTo(keys);
+            assertThat(ListPage.allOf(joined, "tables/t/", 4).flatMap(List::stream))
+                    .containsExactlyInAnyOrderElementsOf(keys);
             for (String name : List.of("m", "d", "u1", "u2")) {
                 assertThat(Stores.openPlain(at(name)).list("tables/", 100))
                         .isNotEmpty()

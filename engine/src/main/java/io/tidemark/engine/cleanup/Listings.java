@@ -7,6 +7,7 @@ import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
+import io.tidemark.store.ListPage;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileQuery;
@@ -66,7 +67,7 @@ final class Listings {
             ofHuge(state, folder, effort, stretches);
             return;
         }
-        if (term.board().slots() == 0) {
+        if (term.board().slots() == 0 || state.header().level() < ListUnnamed.PAGES_LEVEL) {
             Stretches.of(term.node().store(), folder, term.scheduler().heap()).forEach(stretches);
             return;
         }
@@ -88,14 +89,11 @@ final class Listings {
             ListUnnamed whole = ListUnnamed.of(
                     folder, job.pin(), NamedObjects.of(state, FileQuery.without(FileTrait.OUTSIDE_STORE)));
             int listed = 0;
-            for (String after = folder; ; ) {
-                ListUnnamed.Found found = onAWorker(job, whole.stretch(after, length));
+            for (String from = ListPage.START; from != null; ) {
+                ListUnnamed.Found found = onAWorker(job, whole.page(from, length));
                 stretches.accept(found.locations());
                 listed += found.listed();
-                if (found.listed() < length || found.locations().isEmpty()) {
-                    break;
-                }
-                after = found.locations().getLast();
+                from = found.next();
             }
             lastLengths.put(folder, listed);
         }
@@ -134,7 +132,7 @@ final class Listings {
         String after = start;
         boolean wrapped = false;
         for (long seen = 0; seen < wanted && !(wrapped && after.compareTo(start) >= 0); ) {
-            ListUnnamed task = new ListUnnamed(folder, 0, new long[0], after, stretch);
+            ListUnnamed task = new ListUnnamed(folder, 0, new long[0]).stretch(after, stretch);
             List<String> listed = (term.board().slots() == 0
                             ? available(task.run(term.node()))
                             : onAWorker(task, effort))

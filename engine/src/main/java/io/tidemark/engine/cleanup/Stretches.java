@@ -2,7 +2,7 @@ package io.tidemark.engine.cleanup;
 
 import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
-import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ListPage;
 import io.tidemark.store.ObjectStore;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,18 +18,7 @@ final class Stretches {
         return Math.clamp(heap.sizeOf(HeapAccount.ALL) / HEAP_PER_NAME, 1000, Integer.MAX_VALUE);
     }
 
-    /** Each is listed only once the reader has come to it. */
     static Stream<List<String>> of(ObjectStore store, String folder, Heap heap) {
-        int length = length(heap);
-        return Stream.iterate(
-                locations(store.list(folder, length)),
-                stretch -> !stretch.isEmpty(),
-                stretch -> stretch.size() < length
-                        ? List.of()
-                        : locations(store.listAfter(folder, stretch.getLast(), length)));
-    }
-
-    private static List<String> locations(List<ObjectInfo> listed) {
-        return listed.stream().map(ObjectInfo::location).toList();
+        return ListPage.allOf(store, folder, length(heap));
     }
 }

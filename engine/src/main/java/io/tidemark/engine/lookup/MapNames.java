@@ -2,7 +2,7 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.StoredMaps;
-import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ListPage;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** No record names a map. Its name follows from its file, so it takes no room in the table's state, and any map may be deleted. */
@@ -46,15 +45,8 @@ public final class MapNames {
 
     /** The maps that were stored after their files had expired, or whose files have changed. */
     public static List<String> strays(ObjectStore store, TableState state) {
-        String folder = state.paths().maps();
-        return Stream.iterate(
-                        store.list(folder, LISTED_AT_ONCE),
-                        some -> !some.isEmpty(),
-                        some -> some.size() < LISTED_AT_ONCE
-                                ? List.of()
-                                : store.listAfter(folder, some.getLast().location(), LISTED_AT_ONCE))
+        return ListPage.allOf(store, state.paths().maps(), LISTED_AT_ONCE)
                 .flatMap(List::stream)
-                .map(ObjectInfo::location)
                 .filter(location -> !isOfARetainedFile(state, location))
                 .toList();
     }

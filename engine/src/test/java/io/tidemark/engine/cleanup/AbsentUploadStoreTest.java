@@ -16,6 +16,7 @@ import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.ListPage;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
@@ -38,6 +39,12 @@ class AbsentUploadStoreTest {
                     throw ErrorCode.UNAVAILABLE.error("It is away");
                 }
                 return super.list(folder, limit);
+            }
+
+            @Override
+            public ListPage page(String folder, String from, int limit) {
+                var _ = list(folder, 1);
+                return super.page(folder, from, limit);
             }
         };
         AtomicReference<Server> reached = new AtomicReference<>();

@@ -9,6 +9,7 @@ import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.ListPage;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
@@ -101,6 +102,11 @@ public final class CatalogPlaces extends ForwardingStore {
     @Override
     public List<ObjectInfo> list(String folder, int limit) {
         return holder(folder).list(folder, limit);
+    }
+
+    @Override
+    public ListPage page(String folder, String from, int limit) {
+        return holder(folder).page(folder, from, limit);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.ListPage;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
@@ -131,6 +132,11 @@ final class NamedPlace extends ForwardingStore {
     @Override
     public List<ObjectInfo> list(String folder, int limit) {
         return listAfter(folder, folder, limit);
+    }
+
+    @Override
+    public ListPage page(String folder, String from, int limit) {
+        return around(RequestKind.LIST, 0, () -> holder(folder).page(folder, from, limit));
     }
 
     @Override

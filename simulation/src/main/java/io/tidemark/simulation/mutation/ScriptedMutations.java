@@ -6,6 +6,24 @@ import java.util.List;
 final class ScriptedMutations {
     static final List<Mutation> ALL = List.of(
             new Mutation(
+                            "short-page",
+                            "A listing ends only where the store's continuation says so",
+                            "End it at a short page",
+                            new Edit(
+                                    "ParallelListing",
+                                    "page.next() != null && !met",
+                                    "page.next() != null && !met && names.size() == PAGE"))
+                    .shownBy("ParallelListingTest#aShortOrEmptyPage*"),
+            new Mutation(
+                            "guess-closes-gap",
+                            "A stretch of a listing goes on until it has listed the name that a later one began at",
+                            "End it at a guess",
+                            new Edit(
+                                    "ParallelListing",
+                                    "beginnings.contains(name) &&",
+                                    "guessed.lower(name) != null && ORDER.compare(guessed.lower(name), stretch.began) > 0 &&"))
+                    .shownBy("ParallelListingTest#noAnswerToAGuess*"),
+            new Mutation(
                             "inherited-copy",
                             "A copy from an earlier process is checked against the recorded checksums",
                             "Believe the disk",

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.Capabilities;
+import io.tidemark.store.ListPage;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** The store as one process sees it, across the network. */
 public final class RemoteStore implements ObjectStore {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final int SHORTEST_PAGE = 20;
+    private static final int PAGE_SPREAD = 2000;
 
     private final World world;
     private final Faults faults;
@@ -125,6 +128,13 @@ public final class RemoteStore implements ObjectStore {
     @Override
     public List<ObjectInfo> list(String folder, int limit) {
         return send(Call.Verb.LIST, folder, () -> objects.list(folder, limit));
+    }
+
+    /** A bucket may give a page fewer names than were asked for. */
+    @Override
+    public ListPage page(String folder, String from, int limit) {
+        int length = Math.min(limit, SHORTEST_PAGE + Math.floorMod((folder + from).hashCode(), PAGE_SPREAD));
+        return send(Call.Verb.LIST, folder, () -> objects.page(folder, from, length));
     }
 
     /** Not atomic: the objects go in two requests, in no particular order. */

@@ -3,6 +3,7 @@ package io.tidemark.store.s3;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Loopback;
 import io.tidemark.store.Capabilities;
+import io.tidemark.store.ListPage;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectEnd;
 import io.tidemark.store.ObjectInfo;
@@ -29,18 +30,15 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
-import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.services.s3.model.TaggingDirective;
 
 /** A store below a prefix of an S3 bucket. It also reads {@code s3:} URIs, from the same endpoint. */
 public final class S3Store implements ObjectStore {
-    private static final int KEYS_PER_REQUEST = 1000;
+    private static final int KEYS_PER_REQUEST = S3Listing.KEYS_PER_REQUEST;
     private static final int DELETE_ATTEMPTS = 3;
     private static final int NOT_IMPLEMENTED = 501;
     /** A store may say nothing while it copies, and a request times out after 20 s of silence. */
@@ -189,31 +187,25 @@ public final class S3Store implements ObjectStore {
 
     @Override
     public List<ObjectInfo> listAfter(String folder, String after, int limit) {
+        return page(folder, ListPage.after(after), limit).objects();
+    }
+
+    @Override
+    public ListPage page(String folder, String from, int limit) {
         S3Address place = Locations.isUri(Locations.requireFolder(folder)) ? S3Address.ofFile(folder) : below(folder);
         if (limit <= 0) {
-            return List.of();
+            return new ListPage(List.of(), from);
         }
-        ListObjectsV2Request request = ListObjectsV2Request.builder()
-                .bucket(place.bucket())
-                .prefix(place.key())
-                .startAfter(after.equals(folder) ? null : place.key() + after.substring(folder.length()))
-                // Others' names may have characters that XML cannot hold.
-                .encodingType(Locations.isUri(folder) ? EncodingType.URL : null)
-                .maxKeys(Math.min(limit, KEYS_PER_REQUEST))
-                .build();
+        S3Listing listing = new S3Listing(client, place, folder);
         return S3Errors.call("list", place, () -> {
-            List<ObjectInfo> found = new ArrayList<>();
-            for (S3Object object : client.listObjectsV2Paginator(request).contents()) {
-                String location = folder + object.key().substring(place.key().length());
-                // Consoles mark folders with empty objects whose names end in a slash.
-                if (!object.key().endsWith("/") && (Locations.isUri(folder) || !Locations.isHidden(location))) {
-                    found.add(S3Reads.info(location, object.size(), object.eTag()));
-                }
-                if (found.size() == limit) {
-                    break;
-                }
-            }
-            return found;
+            // The first reply tells which service it is.
+            ListPage page = kind.endsListingsEarly() ? null : listing.page(from, limit);
+            return page != null && !kind.endsListingsEarly()
+                    ? page
+                    : new FolderByFolder(listing, limit)
+                            .after(ListPage.nameIn(from, folder)
+                                    .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(
+                                            "Cannot list " + folder + ": another service answers than at first")));
         });
     }
 

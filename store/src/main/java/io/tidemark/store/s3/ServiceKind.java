@@ -19,6 +19,7 @@ public final class ServiceKind implements ExecutionInterceptor {
     private static final Pattern MINIOS_HOST_ID = Pattern.compile("[0-9a-f]{64}");
 
     private volatile Capabilities capabilities;
+    private volatile boolean isSeaweed;
 
     ServiceKind(S3Endpoint endpoint) {
         this.capabilities = endpoint.capabilities();
@@ -26,6 +27,11 @@ public final class ServiceKind implements ExecutionInterceptor {
 
     Capabilities capabilities() {
         return capabilities;
+    }
+
+    /** See {@link FolderByFolder}. */
+    boolean endsListingsEarly() {
+        return isSeaweed;
     }
 
     @Override
@@ -37,6 +43,8 @@ public final class ServiceKind implements ExecutionInterceptor {
                 capabilities = Capabilities.AWS;
             } else if (isFromMinio(reply)) {
                 capabilities = known.lockingNames();
+            } else if (reply.firstMatchingHeader("Server").orElse("").startsWith("SeaweedFS")) {
+                isSeaweed = true;
             }
         }
     }

@@ -3,6 +3,7 @@ package io.tidemark.store.wrapper;
 import io.tidemark.store.Capabilities;
 import io.tidemark.store.Distance;
 import io.tidemark.store.Excerpt;
+import io.tidemark.store.ListPage;
 import io.tidemark.store.ObjectEnd;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
@@ -134,6 +135,11 @@ public abstract class ForwardingStore implements ObjectStore {
     @Override
     public List<ObjectInfo> list(String folder, int limit) {
         return around(RequestKind.LIST, () -> inner.list(folder, limit), infos -> 0);
+    }
+
+    @Override
+    public ListPage page(String folder, String from, int limit) {
+        return around(RequestKind.LIST, () -> inner.page(folder, from, limit), page -> 0);
     }
 
     @Override

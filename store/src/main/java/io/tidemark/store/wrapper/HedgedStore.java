@@ -2,6 +2,7 @@ package io.tidemark.store.wrapper;
 
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.store.ListPage;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectEnd;
 import io.tidemark.store.ObjectInfo;
@@ -74,6 +75,11 @@ public final class HedgedStore extends RepeatingStore {
     @Override
     public List<ObjectInfo> list(String folder, int limit) {
         return listing(folder, () -> inner.list(folder, limit));
+    }
+
+    @Override
+    public ListPage page(String folder, String from, int limit) {
+        return scheduler.blocking(() -> inner.page(folder, from, limit));
     }
 
     @Override
