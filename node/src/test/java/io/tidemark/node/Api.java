@@ -119,7 +119,7 @@ record Api(HttpClient client, String url, Map<String, String> headers) {
         return asSeen(get("").ok());
     }
 
-    private Api asSeen(JsonNode seen) {
+    Api asSeen(JsonNode seen) {
         return with("Tidemark-Seen", seen.get("id").asText() + ":" + seen.get("instant"));
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,32 @@ class LimpingStoreTest {
             bringBack(cluster.store());
             Api.eventually().until(() -> server.get("/health").status() == 200);
             table.write("n\n1\n");
+        }
+    }
+
+    @Test
+    void healthShowsPathsOnlyToATokenForAllTables() throws IOException {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            Api stranger = cluster.start(
+                    "server",
+                    "--log-store=" + dir.resolve("log"),
+                    "--token-file=" + Files.writeString(dir.resolve("token"), "root"),
+                    "--access-file=" + Files.writeString(dir.resolve("users"), "ana admin ana other"));
+            Api root = stranger.with("Authorization", "Bearer root");
+            Api table = root.createTable("t", "", "n int");
+            takeAway(cluster.store());
+            table.upload("rows", "n\n1\n").fails(503, "unavailable");
+            Api.eventually().until(() -> stranger.get("/health").status() == 503);
+
+            assertThat(root.get("/health").fails(503, "unavailable"))
+                    .contains(cluster.store().toString());
+            for (Api other : List.of(
+                    stranger,
+                    stranger.with("Authorization", "Bearer ana"),
+                    stranger.with("Authorization", "Bearer wrong"))) {
+                assertThat(other.get("/health").fails(503, "unavailable")).doesNotContain("/");
+            }
+            bringBack(cluster.store());
         }
     }
 

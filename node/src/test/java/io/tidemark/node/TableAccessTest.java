@@ -7,6 +7,7 @@ import io.tidemark.node.http.Route;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -198,6 +199,44 @@ class TableAccessTest {
                     .orElseThrow();
             ana.createTable("depot_9", "", "n int").importFiles(copy).fails(403, "forbidden");
         }
+        try (Stream<Path> all = Files.walk(backup)) {
+            for (Path folder : Stream.concat(Stream.of(cluster.lake()), all.filter(Files::isDirectory))
+                    .filter(TableAccessTest::holdsAFile)
+                    .toList()) {
+                assertThat(send("GET", "/v1/files?place=" + folder, ""))
+                        .as(folder.toString())
+                        .startsWith("403")
+                        .doesNotContain("wages");
+            }
+        }
+    }
+
+    private static boolean holdsAFile(Path folder) {
+        try (Stream<Path> all = Files.walk(folder)) {
+            return all.anyMatch(Files::isRegularFile);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Test
+    void onlyATokenForAllTablesNamesASource() throws Exception {
+        assertThat(send("POST", "/v1/tables/shipments/alter", "{'source': 'db.other'}"))
+                .startsWith("403");
+    }
+
+    @Test
+    void theTimelineNamesWhoAlteredATable() {
+        Api table = ana.createTable("depot_7", "", "n int");
+        table.asSeen(table.get("").ok())
+                .post("/alter", "{'retain_seconds': 600}")
+                .ok();
+
+        assertThat(table.get("/timeline").ok().get("events"))
+                .filteredOn(event -> event.get("kind").asText().equals("alter"))
+                .map(event -> event.get("caller").asText() + ": "
+                        + event.get("detail").asText())
+                .containsExactly("ana: retention of 600 s");
     }
 
     @Test

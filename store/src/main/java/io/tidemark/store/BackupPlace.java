@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A folder or bucket that holds the backup of one cluster's history, and nothing else. It has the layout of a cluster
@@ -29,7 +31,16 @@ public final class BackupPlace {
     private static final Envelope FORMAT = new Envelope("TMBK", 1);
     private static final ObjectMapper JSON =
             new ObjectMapper().enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
+    private static final Pattern BEFORE_A_PLAIN_FOLDER = Pattern.compile("(?<!:/?|:/{2})/(?=[^/=]+/)");
     private static final Set<String> LAYOUT = Set.of(MARK, LayoutDescriptor.CLAIM, LayoutDescriptor.DESCRIPTOR);
+
+    /** Where a backup's mark would be, if the location were of a backup. Those objects all lie in folders that are no partitions. */
+    public static Stream<String> possibleMarksAbove(String location) {
+        return BEFORE_A_PLAIN_FOLDER
+                .matcher(location)
+                .results()
+                .map(slash -> location.substring(0, slash.end()) + MARK);
+    }
 
     /** A restored cluster and a trial have the original's claim, but another era. */
     public record Owner(String claim, String era) {

@@ -42,6 +42,7 @@ record FolderContents(ObjectStore store, ImportPolicy policy, String folder) {
     /** @param named the folder as the caller named it, perhaps through a link */
     List<String> files(String named) {
         List<ObjectInfo> listed = store.list(folder, Integer.MAX_VALUE);
+        listed.forEach(file -> policy.checkVisible(file.location()));
         new TableLogs(store, policy::allows).objection(folder, listed).ifPresent(why -> {
             throw refuse(why);
         });

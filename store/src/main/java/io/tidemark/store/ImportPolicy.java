@@ -70,6 +70,11 @@ public final class ImportPolicy {
         return location;
     }
 
+    /** For a location that a listing gave, before any message names it. */
+    void checkVisible(String location) {
+        veto.accept(location);
+    }
+
     /** As {@link #check}, for the folder that a backup is to be written into. */
     public String checkForBackup(String uri) {
         String location = canonical(Locations.withPlainScheme(uri))

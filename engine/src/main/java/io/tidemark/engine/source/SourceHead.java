@@ -125,6 +125,11 @@ public interface SourceHead {
         return layout(Objects.requireNonNull(state.following()).spelled());
     }
 
+    /** The folders that its writers use, and those that its metadata shows them to have used, as the source spells them. */
+    default List<String> places() {
+        return List.of();
+    }
+
     /** Of the main branch. */
     SourceSnapshot current();
 

@@ -79,6 +79,11 @@ record IcebergHead(
     }
 
     @Override
+    public List<String> places() {
+        return SourcePaths.foldersOf(metadata);
+    }
+
+    @Override
     public Schema schema() {
         return new Schema(columns.readable(), List.of());
     }

@@ -2,12 +2,11 @@ package io.tidemark.node.access;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.Storage;
+import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.receipts.TakenFiles;
-import io.tidemark.node.plan.SourceId;
+import io.tidemark.store.BackupPlace;
 import io.tidemark.store.ImportPolicy;
-import io.tidemark.store.Locations;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Optional;
@@ -22,8 +21,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Says which files a caller may have Tidemark read: those in the allowed places that belong to no table which is hidden from it. */
-public record FileAccess(Storage context, Server server, ImportPolicy allowed) {
+/**
+ * Says which files a caller may have Tidemark read: those that are allowed, and belong to no table which is hidden from
+ * it. What it cannot attribute, it denies.
+ */
+public record FileAccess(NodeContext context, Server server, ImportPolicy allowed) {
     private static final Logger LOG = LoggerFactory.getLogger(FileAccess.class);
 
     /** Each must be loaded to tell whether it has a file. */
@@ -31,8 +33,8 @@ public record FileAccess(Storage context, Server server, ImportPolicy allowed) {
 
     private static final int PARALLEL_LOADS = 16;
 
-    /** A backup lies in an allowed place, and has the files of all tables. */
-    private static final Pattern IN_A_BACKUP = Pattern.compile("/(tables|incoming)/+[0-9a-f]{32}(/|$)");
+    /** A copy of a store has no mark if other tools made it. */
+    private static final Pattern IN_A_STORES_COPY = Pattern.compile("/(tables|incoming)/+[0-9a-f]{32}(/|$)");
 
     /** For one request. It costs nothing until a file is named. */
     public ImportPolicy of(Principal caller) {
@@ -43,6 +45,7 @@ public record FileAccess(Storage context, Server server, ImportPolicy allowed) {
         private final FileAccess access;
         private final Principal caller;
         private final Set<String> passed = ConcurrentHashMap.newKeySet();
+        private final Set<String> unmarked = ConcurrentHashMap.newKeySet();
         private @Nullable CompletableFuture<List<Predicate<String>>> owners;
 
         Veto(FileAccess access, Principal caller) {
@@ -52,16 +55,18 @@ public record FileAccess(Storage context, Server server, ImportPolicy allowed) {
 
         @Override
         public void accept(String location) {
-            if (!passed.contains(location) && (IN_A_BACKUP.matcher(location).find() || isOwned(location))) {
+            if (!passed.contains(location)
+                    && (IN_A_STORES_COPY.matcher(location).find() || isHidden(location))) {
                 throw ErrorCode.FORBIDDEN.error("The request names a file of a table that the token of '"
                         + caller.name() + "' does not hold for");
             }
             passed.add(location);
         }
 
-        private boolean isOwned(String location) {
+        private boolean isHidden(String location) {
             try {
-                return access.context.scheduler().await(owners()).stream().anyMatch(owns -> owns.test(location));
+                return BackupPlace.possibleMarksAbove(location).anyMatch(this::isThere)
+                        || access.context.scheduler().await(owners()).stream().anyMatch(owns -> owns.test(location));
             } catch (TidemarkException e) {
                 if (e.code() == ErrorCode.FORBIDDEN) {
                     throw e;
@@ -71,6 +76,18 @@ public record FileAccess(Storage context, Server server, ImportPolicy allowed) {
                 throw ErrorCode.UNAVAILABLE.error(
                         "Cannot tell whether the file is another table's. The server's log says why.");
             }
+        }
+
+        private boolean isThere(String mark) {
+            if (unmarked.contains(mark)) {
+                return false;
+            }
+            boolean there = access.allowed.allows(mark)
+                    && access.context.store().stat(mark).isPresent();
+            if (!there) {
+                unmarked.add(mark);
+            }
+            return there;
         }
 
         private synchronized CompletableFuture<List<Predicate<String>>> owners() {
@@ -92,20 +109,19 @@ public record FileAccess(Storage context, Server server, ImportPolicy allowed) {
         List<Optional<TableState>> live = context.scheduler().map(names, PARALLEL_LOADS, server::findTable);
         // These come second, so that a table which is being dropped is among the one or the other.
         List<TableState> dropped = server.dropsByName().allKept(name -> !caller.sees(name));
-        return Stream.concat(live.stream().flatMap(Optional::stream), dropped.stream())
-                .map(this::filesOf)
+        List<TableState> hidden = Stream.concat(live.stream().flatMap(Optional::stream), dropped.stream())
                 .toList();
+        return context.scheduler().map(hidden, PARALLEL_LOADS, this::filesOf);
     }
 
     /** With those that compaction has replaced, and those of a source that it has not followed yet or any more. */
     private Predicate<String> filesOf(TableState table) {
         TakenFiles taken = new TakenFiles(
                 context, table, () -> server.reader(table).source().fresh());
-        Optional<String> place =
-                Optional.ofNullable(table.following()).flatMap(following -> SourceId.placeOf(following, allowed));
-        return location ->
-                place.filter(Locations.asFolder(location)::startsWith).isPresent()
-                        || table.retainedLives(location).findAny().isPresent()
-                        || taken.untaken(List.of(location)).isEmpty();
+        Optional<SourcePlaces> source = Optional.ofNullable(table.following())
+                .map(following -> SourcePlaces.of(table, following, context.sources(), allowed));
+        return location -> source.filter(places -> places.holds(location)).isPresent()
+                || table.retainedLives(location).findAny().isPresent()
+                || taken.untaken(List.of(location)).isEmpty();
     }
 }

@@ -17,6 +17,11 @@ public record Principal(@Nullable String name, Access access, TablePatterns tabl
         return tables.equals(TablePatterns.ALL);
     }
 
+    /** A store's errors name its objects, which may be any table's. */
+    public boolean seesStores() {
+        return access.includes(Access.READ) && seesAllTables();
+    }
+
     public boolean sees(String table) {
         return tables.match(table);
     }

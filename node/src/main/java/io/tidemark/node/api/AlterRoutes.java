@@ -24,6 +24,10 @@ record AlterRoutes(Server server) {
         if (CHANGES.stream().filter(request::mentions).count() != 1) {
             throw ErrorCode.INVALID.error("Give exactly one of " + CHANGES);
         }
+        if (request.mentions("source")) {
+            // As for following one: a copy of a source has its id, so nothing shows whose it is.
+            exchange.visit().caller().requireAllTables();
+        }
         Alteration change = request.mentions("source")
                 ? new SetSource(request.text("source"))
                 : new SetRetention(request.integer("retain_seconds", 0)

@@ -10,6 +10,7 @@ import io.tidemark.store.health.StoreTrouble;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -26,7 +27,7 @@ public record HealthRoute(StoreHealth stores, Supplier<Optional<String>> unfitne
 
     public Route route() {
         return Route.json("GET", "/health", Lane.PROBE, exchange -> {
-                    ObjectNode health = health();
+                    ObjectNode health = health(exchange.visit().caller().seesStores());
                     exchange.setHeader(
                             PID_HEADER, Long.toString(ProcessHandle.current().pid()));
                     return health;
@@ -34,22 +35,23 @@ public record HealthRoute(StoreHealth stores, Supplier<Optional<String>> unfitne
                 .withoutToken();
     }
 
-    private ObjectNode health() {
+    private ObjectNode health(boolean withPaths) {
         List<StoreTrouble> troubles = stores.troubles();
+        Function<StoreTrouble, String> told = withPaths ? StoreTrouble::problem : StoreTrouble::withoutPaths;
         Optional<String> problem = troubles.stream()
                 .filter(StoreTrouble::crippling)
-                .map(StoreTrouble::problem)
+                .map(told)
                 .findFirst()
                 .or(() -> troubles.stream()
                         .filter(StoreTrouble::outlastsCommits)
-                        .map(trouble -> trouble.problem() + ", which is too slow for commits to end in time.")
+                        .map(trouble -> told.apply(trouble) + ", which is too slow for commits to end in time.")
                         .findFirst())
-                .or(unfitness);
+                .or(() ->
+                        unfitness.get().map(why -> withPaths ? why : "This server has stood down. Its log says why."));
         if (problem.isPresent()) {
             throw ErrorCode.UNAVAILABLE.error(problem.get());
         }
-        List<String> problems =
-                new ArrayList<>(troubles.stream().map(StoreTrouble::problem).toList());
+        List<String> problems = new ArrayList<>(troubles.stream().map(told).toList());
         long unreadable = unreadableTables.getAsLong();
         if (unreadable > 0) {
             problems.add("This server cannot read the logs of " + unreadable + " table(s)");

@@ -34,7 +34,9 @@ record MissingFileRoutes(Storage node, Server server, FileAccess access) {
 
     private Object accept(Exchange exchange) {
         List<String> files = exchange.fields("accept").optionalTexts("accept").orElse(List.of());
-        new MissingOriginals(node, table(exchange)).accept(files);
+        TableState table = table(exchange);
+        exchange.visit().noteRequest("accepts " + files.size() + " missing files by");
+        new MissingOriginals(node, table).accept(files);
         return Map.of();
     }
 

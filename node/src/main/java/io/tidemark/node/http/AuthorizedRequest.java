@@ -23,23 +23,30 @@ public record AuthorizedRequest(Request request, Principal caller) {
 
     /** A table's log is trimmed, and goes with the table, so administrators' requests are also in the node's own log. */
     void require(Access access) {
-        if (access == Access.ADMIN && caller.name() != null) {
+        if (access == Access.ADMIN) {
+            noteRequest(caller.access().includes(access) ? "asks for" : "is denied");
+        }
+        caller.require(access);
+    }
+
+    /** Also for a change that leaves no record in a table's log. */
+    public void noteRequest(String verb) {
+        if (caller.name() != null) {
             AUDIT.info(
                     "{} at {} {} {} {}",
                     caller.name(),
                     Request.getRemoteAddr(request),
-                    caller.access().includes(access) ? "asks for" : "is denied",
+                    verb,
                     request.getMethod(),
                     request.getHttpURI().getPath());
         }
-        caller.require(access);
     }
 
     /** The same route, held to the tables that its caller may see. */
     static Route byTable(Route route, @Nullable String table) {
         return route.running(exchange -> {
             Principal caller = exchange.visit().caller;
-            if (!route.byTable()) {
+            if (!route.byTable() && !route.open()) {
                 caller.requireAllTables();
             }
             if (table != null) {

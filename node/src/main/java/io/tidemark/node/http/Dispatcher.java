@@ -6,7 +6,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.node.access.Principal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -85,7 +84,8 @@ final class Dispatcher extends Handler.Abstract {
         String name = "none";
         try {
             String path = Request.getPathInContext(request);
-            RouteTable.Match match = matches.get(new Address(routes(), request.getMethod(), path), Address::match)
+            RouteTable.Match match = matches.get(
+                            new Address(routes(request), request.getMethod(), path), Address::match)
                     .orElse(null);
             if (match == null) {
                 guard.identify(request);
@@ -93,8 +93,8 @@ final class Dispatcher extends Handler.Abstract {
             }
             Route route = match.route();
             name = nameOf(route);
-            AuthorizedRequest visit =
-                    new AuthorizedRequest(request, route.open() ? Principal.STRANGER : guard.identify(request));
+            AuthorizedRequest visit = new AuthorizedRequest(
+                    request, route.open() ? guard.identifyOrStranger(request) : guard.identify(request));
             visit.require(route.access());
             CompletableFuture<Boolean> place = admission.seekPlace(route.lane());
             if (place.isDone()) {
@@ -145,9 +145,11 @@ final class Dispatcher extends Handler.Abstract {
         }
     }
 
-    private RouteTable routes() {
+    private RouteTable routes(Request request) {
         return Optional.ofNullable(routes)
-                .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(("This node is starting. " + startNote).strip()));
+                .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(("This node is starting. "
+                                + (guard.identifyOrStranger(request).seesStores() ? startNote : ""))
+                        .strip()));
     }
 
     private void run(

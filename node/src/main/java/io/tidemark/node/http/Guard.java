@@ -2,6 +2,7 @@ package io.tidemark.node.http;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Loopback;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.node.access.Principal;
 import io.tidemark.node.access.Tokens;
 import java.util.Optional;
@@ -35,6 +36,14 @@ final class Guard {
         return tokens.get()
                 .identify(given.substring(SCHEME.length()))
                 .orElseThrow(() -> ErrorCode.UNAUTHORIZED.error("The token is wrong"));
+    }
+
+    Principal identifyOrStranger(Request request) {
+        try {
+            return identify(request);
+        } catch (TidemarkException unknown) {
+            return Principal.STRANGER;
+        }
     }
 
     /** A page can make a browser post to loopback, and can point its own host name there to read the replies too. */

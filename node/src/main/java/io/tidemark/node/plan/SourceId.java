@@ -58,7 +58,7 @@ public record SourceId(boolean delta, String id, String location) {
                 .map(place -> placeOf(place, allowed));
     }
 
-    static String placeOf(String uri, ImportPolicy allowed) {
+    public static String placeOf(String uri, ImportPolicy allowed) {
         try {
             return Locations.asFolder(allowed.check(uri));
         } catch (TidemarkException elsewhere) {

@@ -330,8 +330,8 @@ public final class ClusterHealth implements StoreHealth {
         StoreTrouble troubleOf(Outstanding.Trouble trouble) {
             return new StoreTrouble(
                     members.indexOf(this),
-                    "The store " + store.uriOf("") + (trouble.failing() ? " fails. " : " is slow. ")
-                            + trouble.problem(),
+                    "The store " + store.uriOf("") + (trouble.failing() ? " fails." : " is slow."),
+                    trouble.problem(),
                     trouble.failing(),
                     vital,
                     store.troublesLogPuts(),

@@ -77,6 +77,12 @@ public final class Draft {
         note(kind, detail, fileCount, rows, 0);
     }
 
+    void noteAlteration(String detail) {
+        if (header.level() >= Event.ALTER_LEVEL) {
+            note(Event.Kind.ALTER, detail);
+        }
+    }
+
     void noteRestore(String url, long backupInstant) {
         history = history.headMap(backupInstant, true);
         note(Event.Kind.RESTORE, url, 0, 0, backupInstant);

@@ -20,5 +20,6 @@ public record IndexLimited(long index, long maxRowsPerSecond) implements Change 
     @Override
     public void apply(Draft draft) {
         draft.updateIndex(index, building -> building.limitedTo(maxRowsPerSecond));
+        draft.noteAlteration("rate limit of index " + draft.before.index(index).name());
     }
 }

@@ -19,5 +19,6 @@ public record RetentionChanged(long instantSeconds) implements Change {
     @Override
     public void apply(Draft draft) {
         draft.header = draft.header.withRetention(draft.header.retention().withInstantSeconds(instantSeconds));
+        draft.noteAlteration("retention of " + instantSeconds + " s");
     }
 }

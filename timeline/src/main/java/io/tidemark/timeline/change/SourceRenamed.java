@@ -20,5 +20,6 @@ public record SourceRenamed(SourceName source) implements Change {
     @Override
     public void apply(Draft draft) {
         draft.following = Objects.requireNonNull(draft.following).withSource(source);
+        draft.noteAlteration("source " + source);
     }
 }

@@ -9,6 +9,7 @@ import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -59,7 +60,13 @@ public record TableAltered(@Nullable ColumnAdded columns, Map<String, String> se
         draft.header = draft.header.withProperties(propertiesAfter(draft.header));
         if (columns != null) {
             columns.apply(draft);
+        } else if (draft.caller != null && !HeaderNote.NAMES.containsAll(changed())) {
+            draft.noteAlteration("properties");
         }
+    }
+
+    private List<String> changed() {
+        return Stream.concat(set.keySet().stream(), removed.stream()).toList();
     }
 
     private TreePMap<String, String> propertiesAfter(TableHeader header) {

@@ -24,6 +24,8 @@ public record Event(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String caller,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long backupInstant,
         @Since(6) long ignored) {
+    public static final int ALTER_LEVEL = 7;
+
     public Event ignoring(long writes) {
         return new Event(instant, timeMillis, kind, detail, files, rows, behindMillis, caller, backupInstant, writes);
     }
@@ -45,6 +47,8 @@ public record Event(
         DROP_INDEX,
         FENCE,
         RESTORE,
-        DELETE
+        DELETE,
+        @Since(ALTER_LEVEL)
+        ALTER
     }
 }

@@ -386,7 +386,7 @@ final class HostedTable implements TableSource {
                 if (e.code() != ErrorCode.UNAVAILABLE || !copies.worthRepeating() || !inTime.getAsBoolean()) {
                     throw outage(command, startNanos)
                             .filter(_ -> e.code() == ErrorCode.UNAVAILABLE)
-                            .map(found -> ErrorCode.UNAVAILABLE.error("The outcome is unknown. " + found.problem(), e))
+                            .map(found -> ErrorCode.UNAVAILABLE.error("The outcome is unknown. " + found.summary(), e))
                             .orElse(e);
                 }
             }
