@@ -188,7 +188,12 @@ class ImportedValuesTest {
         for (String place : List.of("", "/day=1", "/day=1/part-bbb.parquet")) {
             shell.fails(ExitCode.INVALID, command + place, named, "--accept-missing");
         }
-        Files.move(renamed, old);
+        Files.createDirectories(old.getParent().resolveSibling("day=9"));
+        Path moved = Files.move(renamed, old.getParent().resolveSibling("day=9/part-aaa.parquet"));
+        for (String place : List.of("/day=9", "/day=9/part-aaa.parquet")) {
+            shell.fails(ExitCode.INVALID, command + place, named, "--accept-missing");
+        }
+        Files.move(moved, old);
         save(table + "/day=1/part-ccc", "id:long", "{\"id\":4}");
         shell.ok(command + "/day=1");
 

@@ -52,6 +52,11 @@ public final class AllMigrations implements Migrations {
     }
 
     @Override
+    public boolean awaitsSearchForOriginals(Storage node, TableState table) {
+        return new ForgottenOriginals(node, table).awaitSearch();
+    }
+
+    @Override
     public SourceDoubts doubts(Storage node, SourceDoubts.Means means) {
         SourceDoubts ofDeletes = new UnclearDeletes(node, means, new InheritedDeletes(node.scheduler(), means));
         return new GuessedZones(means, new MisboundFiles(means, new LostDefaults(means, ofDeletes)));

@@ -31,9 +31,13 @@ record ForgottenOriginals(Storage node, TableState table) {
     /** An allowed place may be a whole lake, and the table's level waits for the search. */
     private static final int MOST_LISTINGS_OF_A_PLACE = 20;
 
+    boolean awaitSearch() {
+        return !unaccounted().isEmpty();
+    }
+
     Stream<Unerased.Holder> untilListed() {
         return Stream.of(table)
-                .filter(_ -> !unaccounted().isEmpty())
+                .filter(_ -> awaitSearch())
                 .map(_ -> new Unerased.Holder(
                         node.store().uriOf(table.paths().released()),
                         Unerased.Reason.UNLISTED_IMPORTS,

@@ -181,6 +181,10 @@ class EarlierDataTest {
             record(old, "later", voiding("file:///elsewhere/a.parquet"));
         }
         try (RunningServer now = current(FeatureLevel.LEAST)) {
+            assertThat(List.of("matched", "unmatched", "later"))
+                    .filteredOn(name -> now.server.awaitsSearchForOriginals(now.server.table(name)))
+                    .as("tables that take no import")
+                    .containsExactly("matched", "unmatched");
             assertThat(unerased(now, "matched")).singleElement().asString().contains("have yet to be looked for");
             assertThat(unerased(now, "later")).isEmpty();
 

@@ -3,6 +3,7 @@ package io.tidemark.engine.cleanup;
 import io.tidemark.core.CacheKey;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.cleanup.ReleasedFiles.Released;
+import io.tidemark.engine.cleanup.ReleasedFiles.Stored;
 import io.tidemark.store.OwnObject;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
@@ -12,9 +13,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,48 +26,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MissingOriginals {
     private static final int PARALLEL_READS = 32;
-    private static final int FILES_LOOKED_FOR_AT_ONCE = 1024;
 
-    private record ReachOf(OwnObject origin) implements CacheKey {}
+    /** So many that a folder is listed, where a look at each file would take long. */
+    private static final int FILES_LOOKED_FOR_AT_ONCE = 32_768;
+
+    /** Has the number of a list whose files are all explained. A list never changes, and no explanation is taken back. */
+    private record Explained(OwnObject origin) implements CacheKey {}
 
     private record LossesIn(OwnObject origin) implements CacheKey {}
-
-    /**
-     * Where a list's unexplained files were. A list never changes, and no explanation is taken back.
-     *
-     * @param bounds the first and the last of the folders that are known, or none
-     * @param aboveVeils the folders somewhere below which the others lay
-     */
-    private record Reach(List<String> bounds, Set<String> aboveVeils) {
-        static Reach of(List<Released> files) {
-            Map<Boolean, List<String>> folders = files.stream()
-                    .collect(Collectors.partitioningBy(
-                            Released::veiled,
-                            Collectors.mapping(file -> Folders.of(file.location()), Collectors.toList())));
-            List<String> known =
-                    Objects.requireNonNull(folders.get(false)).stream().sorted().toList();
-            return new Reach(
-                    known.isEmpty() ? known : List.of(known.getFirst(), known.getLast()),
-                    Set.copyOf(Objects.requireNonNull(folders.get(true))));
-        }
-
-        boolean meets(Folders folders) {
-            return (!bounds.isEmpty() && folders.hasAnyFrom(bounds.getFirst(), bounds.getLast()))
-                    || aboveVeils.stream().anyMatch(folders::hasAnyBelow);
-        }
-
-        long bytes() {
-            return 256
-                    + Stream.concat(bounds.stream(), aboveVeils.stream())
-                            .mapToLong(folder -> 64 + folder.length())
-                            .sum();
-        }
-    }
 
     private final Storage node;
     private final TableState table;
     private final ReleasedFiles released;
     private final Map<String, Map<String, String>> lakes = new HashMap<>();
+    private final Set<Integer> numbers = ConcurrentHashMap.newKeySet();
+    private final Set<String> damaged = ConcurrentHashMap.newKeySet();
     private List<String> lists = List.of();
     private long @Nullable [] losses;
 
@@ -77,7 +50,7 @@ public final class MissingOriginals {
         this.released = new ReleasedFiles(node, table.paths());
     }
 
-    /** Records that files which {@link #in} gave are gone on purpose. It says nothing of any other, so a late copy does no harm. */
+    /** Records that files which {@link #all} gave are gone on purpose. It says nothing of any other, so a late copy does no harm. */
     public void accept(List<String> names) {
         released.addVersions(
                 table,
@@ -87,73 +60,82 @@ public final class MissingOriginals {
     }
 
     /**
-     * Their paths, or what a purge has left of those, which may have been in a neighbouring folder too. The mark of an earlier
-     * release's forgotten files stands for them.
+     * Their paths, or what a purge has left of those. A file can move to any folder, so all count. Where it is unknown which files the
+     * table took, as after the loss of a list, the object that shows this stands for them.
      *
      * @param listed files that are known to be there
      */
-    public Stream<String> in(Folders folders, Set<String> listed) {
+    public Stream<String> all(Set<String> listed) {
         if (table.files().nextId() == 0) {
             return Stream.empty();
         }
-        // After the state was read, since cleanup lists a file before the state forgets it.
+        // After the state was read, since cleanup lists a file before the state forgets it. A witness follows its list.
+        List<String> witnesses = released.witnesses();
         lists = released.lists();
         Stream<Released> stillInState = table.files()
-                .matching(FileQuery.with(FileTrait.REMOVED)
-                        .and(FileQuery.with(FileTrait.OUTSIDE_STORE))
-                        .and(FileQuery.in(folders)))
+                .matching(FileQuery.with(FileTrait.REMOVED).and(FileQuery.with(FileTrait.OUTSIDE_STORE)))
                 .map(file -> file.source().location())
                 .filter(location -> !listed.contains(location) && !isExplained(location, losses()))
                 .map(location -> new Released(location, 0, 0));
         Stream<String> absent = Stream.concat(
-                        stillInState, forgotten(folders).filter(file -> !listed.contains(file.location())))
+                        stillInState, forgotten().filter(file -> !listed.contains(file.location())))
                 .gather(Gatherers.windowFixed(FILES_LOOKED_FOR_AT_ONCE))
                 .flatMap(this::absentAmong);
-        return Stream.concat(
-                absent, released.markOfForgottenFiles().filter(mark -> !isExplained(mark, losses())).stream());
+        // The lists must have been read by then.
+        Stream<String> unknown =
+                Stream.of(witnesses).flatMap(this::signsOfLoss).filter(mark -> !isExplained(mark, losses()));
+        return Stream.concat(absent, unknown);
     }
 
-    public static String describe(String name) {
+    private Stream<String> signsOfLoss(List<String> witnesses) {
+        return Stream.of(
+                        released.withNoList(witnesses, lists),
+                        damaged.stream(),
+                        released.missingWaiver(table, numbers).stream())
+                .flatMap(marks -> marks);
+    }
+
+    public String describe(String name) {
         if (name.endsWith(ReleasedFiles.INCOMPLETE)) {
             return "some that an earlier release has forgotten";
+        }
+        if (name.startsWith(table.paths().released()) || name.startsWith(ReleasedFiles.witnessFolder(table.paths()))) {
+            return "perhaps some whose list in " + table.paths().released() + " is lost or damaged";
         }
         return new Released(name, 0, 0).veiled() ? "one below " + Folders.of(name) + " whose path is erased" : name;
     }
 
-    private Stream<Released> forgotten(Folders folders) {
+    private Stream<Released> forgotten() {
         return lists.stream()
                 .filter(list -> !ReleasedFiles.hasOnlyVersions(list))
-                .filter(list -> !(node.cache().ifPresent(new ReachOf(new OwnObject(list))) instanceof Reach reach)
-                        || reach.meets(folders))
                 .gather(Gatherers.windowFixed(PARALLEL_READS))
                 .flatMap(some -> {
                     long[] known = losses();
-                    return node
-                            .scheduler()
-                            .map(some, PARALLEL_READS, list -> unexplained(list, folders, known))
-                            .stream();
+                    return node.scheduler().map(some, PARALLEL_READS, list -> unexplained(list, known)).stream();
                 })
                 .flatMap(List::stream);
     }
 
-    private static boolean mayHaveBeenIn(Folders folders, Released file) {
-        return file.veiled()
-                ? folders.hasAnyBelow(Folders.of(file.location()))
-                : folders.has(Folders.of(file.location()));
-    }
-
-    private List<Released> unexplained(String list, Folders folders, long[] known) {
-        List<Released> files = released.filesIn(list);
-        // The digests would take most of the time, so those of other folders' files are spared.
-        List<Released> open = files.stream()
-                .filter(file -> !(mayHaveBeenIn(folders, file) && isExplained(file.location(), known)))
-                .toList();
-        // A damaged list has no files, and may be restored.
-        if (!files.isEmpty()) {
-            Reach reach = Reach.of(open);
-            node.cache().put(new ReachOf(new OwnObject(list)), reach, reach.bytes());
+    private List<Released> unexplained(String list, long[] known) {
+        Explained key = new Explained(new OwnObject(list));
+        if (node.cache().ifPresent(key) instanceof Integer number) {
+            numbers.add(number);
+            return List.of();
         }
-        return open.stream().filter(file -> mayHaveBeenIn(folders, file)).toList();
+        List<Stored> found = released.storedOrItsSuccessor(list).toList();
+        if (found.contains(Stored.DAMAGED)) {
+            damaged.add(list);
+            return List.of();
+        }
+        found.forEach(stored -> numbers.add(stored.number()));
+        List<Released> open = found.stream()
+                .flatMap(stored -> stored.files().stream())
+                .filter(file -> !isExplained(file.location(), known))
+                .toList();
+        if (open.isEmpty() && found.size() == 1) {
+            node.cache().put(key, found.getFirst().number(), 256);
+        }
+        return open;
     }
 
     private Stream<String> absentAmong(List<Released> files) {

@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -85,7 +86,9 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
      * @param versions of all the files that left, whether or not they hold erased rows
      * @param number as in {@link Cleaned}
      */
-    record Stored(List<Released> files, @Nullable List<FileVersion> versions, int number) {}
+    record Stored(List<Released> files, @Nullable List<FileVersion> versions, int number) {
+        static final Stored DAMAGED = new Stored(List.of(), null, 0);
+    }
 
     /** Call it before the record that makes the state forget them. Returns the list's number, for that record. */
     int add(TableState state, List<DataFile> expiring, TableState latest) {
@@ -138,9 +141,19 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
 
     /** If lists are gone with their witnesses, the object that an operator creates to do without the first run of them. */
     Optional<String> missingWaiver(TableState state) {
+        return missingWaiver(
+                state,
+                lists().stream()
+                        .flatMap(this::storedOrItsSuccessor)
+                        .map(Stored::number)
+                        .toList());
+    }
+
+    /** @param numbers of the lists that are there */
+    Optional<String> missingWaiver(TableState state, Collection<Integer> numbers) {
         BitSet missing = new BitSet();
         missing.set(1, lastNumberIn(state) + 1);
-        lists().stream().flatMap(this::storedOrItsSuccessor).forEach(stored -> missing.clear(stored.number()));
+        numbers.forEach(missing::clear);
         if (!missing.isEmpty()) {
             node.store().list(witnessFolder(paths), Integer.MAX_VALUE).stream()
                     .map(object -> WAIVER.matcher(
@@ -189,10 +202,6 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         node.store().put(witnessFolder(paths) + INCOMPLETE, new byte[0]);
     }
 
-    Optional<String> markOfForgottenFiles() {
-        return node.store().stat(witnessFolder(paths) + INCOMPLETE).map(ObjectInfo::location);
-    }
-
     static boolean hasOnlyVersions(String list) {
         return list.endsWith(ONLY_VERSIONS);
     }
@@ -215,13 +224,15 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
     Stream<String> lost() {
         List<String> witnesses = witnesses();
         List<String> lists = lists();
-        Set<String> accounted = lists.stream().map(this::witnessOf).collect(Collectors.toSet());
-        return Stream.concat(
-                witnesses.stream().filter(witness -> !accounted.contains(witness)),
-                lists.stream().filter(this::isDamaged));
+        return Stream.concat(withNoList(witnesses, lists), lists.stream().filter(this::isDamaged));
     }
 
-    private List<String> witnesses() {
+    Stream<String> withNoList(List<String> witnesses, List<String> lists) {
+        Set<String> accounted = lists.stream().map(this::witnessOf).collect(Collectors.toSet());
+        return witnesses.stream().filter(witness -> !accounted.contains(witness));
+    }
+
+    List<String> witnesses() {
         return node.store().list(witnessFolder(paths), Integer.MAX_VALUE).stream()
                 .map(ObjectInfo::location)
                 .filter(location -> !location.startsWith(witnessFolder(paths) + WAIVED))
@@ -407,15 +418,11 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
                 .flatMap(List::stream);
     }
 
-    List<Released> filesIn(String list) {
-        return readOrItsSuccessor(list).flatMap(List::stream).toList();
-    }
-
     private Stream<List<Released>> readOrItsSuccessor(String list) {
         return storedOrItsSuccessor(list).map(Stored::files);
     }
 
-    private Stream<Stored> storedOrItsSuccessor(String list) {
+    Stream<Stored> storedOrItsSuccessor(String list) {
         return read(list)
                 .map(Stream::of)
                 .orElseGet(() -> lists().stream()
@@ -430,7 +437,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         } catch (MissingObjectException replaced) {
             return Optional.empty();
         } catch (DamagedObjectException damage) {
-            return Optional.of(new Stored(List.of(), null, 0));
+            return Optional.of(Stored.DAMAGED);
         }
     }
 

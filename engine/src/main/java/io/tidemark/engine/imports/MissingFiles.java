@@ -3,6 +3,7 @@ package io.tidemark.engine.imports;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.cleanup.MissingOriginals;
+import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.state.FileQuery;
@@ -16,7 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A writer that overwrites a partition, or renames a file, leaves the same rows under a new name, so no import may pass it. */
-public record MissingFiles(Storage node, TableState table) {
+public record MissingFiles(Storage node, Server server, TableState table) {
     private static final int PARALLEL_READS = 32;
     private static final int MOST_NAMED_FILES = 5;
 
@@ -25,7 +26,7 @@ public record MissingFiles(Storage node, TableState table) {
         requireAll(liveIn(Folders.withAllBelow(folder)).filter(file -> !listed.contains(file)));
     }
 
-    /** For files that are named one by one, as a shell does with a pattern. Only their own folders count. */
+    /** For files that are named one by one, as a shell does with a pattern. Of the files that the table reads, only those of their folders count. */
     void requireNoneBeside(List<String> files) {
         Folders folders = Folders.holding(files);
         Map<String, Long> counts = files.stream().collect(Collectors.groupingBy(Folders::of, Collectors.counting()));
@@ -33,39 +34,33 @@ public record MissingFiles(Storage node, TableState table) {
             Set<String> listed = listed(folder, known.size() + counts.getOrDefault(folder, 0L));
             requireAll(known.stream().filter(file -> !listed.contains(file)));
         });
-        requireOriginals(folders, Set.of());
+        requireOriginals(folders.common(), Set.of());
     }
 
     /** Of the files that the table no longer reads. Their absence harms only an import that has new ones. */
-    void requireOriginals(Folders folders, Set<String> listed) {
-        List<String> missing = new MissingOriginals(node, table)
-                .in(folders, listed)
-                .distinct()
-                .limit(MOST_NAMED_FILES + 1)
-                .toList();
+    void requireOriginals(String place, Set<String> listed) {
+        if (server.awaitsSearchForOriginals(table)) {
+            throw ErrorCode.REFUSED.error(
+                    "Cannot import from " + place + ": an earlier release forgot files that table '"
+                            + table.name()
+                            + "' once took, so a new file may hold their rows again. They are looked for once every node"
+                            + " is upgraded and has no --feature-level below 6. Import again then.");
+        }
+        MissingOriginals originals = new MissingOriginals(node, table);
+        List<String> missing =
+                originals.all(listed).distinct().limit(MOST_NAMED_FILES + 1).toList();
         if (!missing.isEmpty()) {
-            throw ErrorCode.INVALID.error("Cannot import from " + folders.common() + ": table '" + table.name()
+            throw ErrorCode.INVALID.error("Cannot import from " + place + ": table '" + table.name()
                     + "' once took files that are now missing, so a new file may hold their rows again: "
                     + missing.stream()
                             .limit(MOST_NAMED_FILES)
-                            .map(MissingOriginals::describe)
+                            .map(originals::describe)
                             .distinct()
                             .collect(Collectors.joining(", "))
                     + (missing.size() > MOST_NAMED_FILES ? " and more" : "")
                     + ". Give a renamed file its name back, and delete an overwritten file's rows from the table."
                     + " Then, or if they were deleted on purpose, run `tidemark import` once with --accept-missing.");
         }
-    }
-
-    /** What {@link #requireOriginals} would object to, for a folder or for a file that is named by itself. */
-    public List<String> originalsAt(String location) {
-        boolean file = !location.endsWith("/") && node.store().stat(location).isPresent();
-        Folders folders =
-                file ? Folders.holding(List.of(location)) : Folders.withAllBelow(Locations.asFolder(location));
-        return new MissingOriginals(node, table)
-                .in(folders, Set.of())
-                .distinct()
-                .toList();
     }
 
     /** In a bucket that spares a request for each file. On a disk it would fail for any link to a folder. */

@@ -40,7 +40,6 @@ import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DistinctKeys;
-import io.tidemark.timeline.state.Folders;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -121,11 +120,10 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         List<String> real = context.scheduler().map(files, PARALLEL_READS, file -> realPath(table, file)).stream()
                 .distinct()
                 .toList();
-        new MissingFiles(context, table).requireNoneBelow(Locations.asFolder(location), listed.keySet());
+        new MissingFiles(context, server, table).requireNoneBelow(Locations.asFolder(location), listed.keySet());
         List<String> fresh = new TakenFiles(context, table, () -> server.table(name)).untaken(real);
         if (!fresh.isEmpty()) {
-            new MissingFiles(context, table)
-                    .requireOriginals(Folders.withAllBelow(Locations.asFolder(location)), listed.keySet());
+            new MissingFiles(context, server, table).requireOriginals(Locations.asFolder(location), listed.keySet());
         }
         Set<String> taken = new LinkedHashSet<>(real);
         fresh.forEach(taken::remove);
@@ -270,7 +268,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
             new LoggedFiles(context, policy).requireLive(files);
         }
         if (commit.imports()) {
-            new MissingFiles(context, table).requireNoneBeside(files);
+            new MissingFiles(context, server, table).requireNoneBeside(files);
         }
         InputRules rules =
                 commit.imports() ? InputProperties.rulesOf(table) : InputProperties.rulesForParquetOfPrograms(table);

@@ -17,8 +17,9 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.StateMachine;
+import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.change.TableCreated;
-import io.tidemark.timeline.state.Folders;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableHeader;
@@ -29,10 +30,11 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MissingOriginalsTest {
     private static final String LAKE = "s3://lake/t/";
-    private static final Folders ALL = Folders.withAllBelow(LAKE);
 
     private record Node(Scheduler scheduler, ObjectStore store, ReadCache cache) implements Storage {}
 
@@ -45,61 +47,79 @@ class MissingOriginalsTest {
     private final ReleasedFiles released = new ReleasedFiles(node, table.paths());
 
     @Test
-    void onlyTheAskedFoldersCountUntilAPathIsVeiled() {
+    void everyFolderCountsAlsoOnceAPathIsVeiled() {
         released.addFound(List.of(fileOf(1), fileOf(3), "s3://lake/other/day=2/a"));
         for (int warm = 0; warm < 2; warm++) {
-            assertThat(missing(folderOf(2))).isEmpty();
-            assertThat(missing(folderOf(3))).containsExactly(fileOf(3));
-            assertThat(missing(ALL)).containsExactly(fileOf(1), fileOf(3));
+            assertThat(missing()).containsExactly(fileOf(1), fileOf(3), "s3://lake/other/day=2/a");
         }
 
         released.lists().forEach(released::veilAbsent);
 
-        assertThat(missing(folderOf(2))).hasSize(2).noneMatch(name -> name.contains("day="));
-        assertThat(missing(Folders.withAllBelow("s3://lake/third/"))).isEmpty();
+        assertThat(missing()).hasSize(3).noneMatch(name -> name.contains("day="));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"damaged", "gone", "gone with its witness"})
+    void aLostListStandsForItsFilesUntilTheOwnerAcceptsThat(String loss) {
+        store.put(LAKE + "live.parquet", new byte[1]);
+        int number = released.add(table, table.files().all().toList(), table);
+        TableState later = StateMachine.apply(table, TableAltered.noting(HeaderNote.RELEASED_LISTS, number), 0);
+        assertThat(new MissingOriginals(node, later).all(Set.of())).isEmpty();
+
+        String list = released.lists().getFirst();
+        store.delete(
+                loss.endsWith("witness") ? List.of(list, released.witnesses().getFirst()) : List.of(list));
+        if (loss.equals("damaged")) {
+            store.put(list, new byte[40]);
+        }
+
+        MissingOriginals originals = new MissingOriginals(node, later);
+        List<String> missing = originals.all(Set.of()).toList();
+        assertThat(missing)
+                .isNotEmpty()
+                .allMatch(name -> originals.describe(name).endsWith("is lost or damaged"));
+        originals.accept(missing);
+        assertThat(new MissingOriginals(node, later).all(Set.of())).isEmpty();
     }
 
     @Test
     void theOwnersWordIsForItsOwnFilesAndOutlastsTheirVeiling() {
         released.addFound(List.of(fileOf(1), fileOf(2)));
         store.put(fileOf(2), new byte[1]);
-        List<String> accepted = missing(ALL);
+        List<String> accepted = missing();
         store.delete(List.of(fileOf(2)));
 
         new MissingOriginals(node, table).accept(accepted);
 
-        assertThat(missing(ALL)).containsExactly(fileOf(2));
+        assertThat(missing()).containsExactly(fileOf(2));
         released.lists().forEach(released::veilAbsent);
-        assertThat(missing(ALL)).containsExactly(ReleasedFiles.veil(fileOf(2)));
+        assertThat(missing()).containsExactly(ReleasedFiles.veil(fileOf(2)));
     }
 
     @Test
     void filesThatAnEarlierReleaseForgotMayHaveBeenAnywhere() {
         released.markIncomplete();
-        assertThat(missing(folderOf(1)))
-                .map(MissingOriginals::describe)
+        assertThat(missing())
+                .map(new MissingOriginals(node, table)::describe)
                 .containsExactly("some that an earlier release has forgotten");
 
-        new MissingOriginals(node, table).accept(missing(ALL));
+        new MissingOriginals(node, table).accept(missing());
 
-        assertThat(missing(ALL)).isEmpty();
+        assertThat(missing()).isEmpty();
     }
 
     @Test
-    void aServerReadsNoListAgainThatIsOfOtherFoldersOrExplained() {
+    void aServerReadsNoListAgainThatIsExplained() {
         IntStream.range(0, 50).forEach(day -> released.addFound(List.of(fileOf(day))));
         released.lists().stream().limit(20).forEach(released::veilAbsent);
-        new MissingOriginals(node, table)
-                .accept(missing(ALL).stream()
-                        .filter(name -> !name.contains("="))
-                        .toList());
-        assertThat(missing(folderOf(99))).isEmpty();
+        new MissingOriginals(node, table).accept(missing());
+        assertThat(missing()).isEmpty();
         long before = requests();
 
-        assertThat(missing(folderOf(100))).isEmpty();
+        assertThat(missing()).isEmpty();
 
         assertThat(requests() - before)
-                .as("one listing, and a look for the mark")
+                .as("the listings of the lists and of their witnesses")
                 .isEqualTo(2);
     }
 
@@ -109,16 +129,12 @@ class MissingOriginalsTest {
                 .sum();
     }
 
-    private List<String> missing(Folders folders) {
-        return new MissingOriginals(node, table).in(folders, Set.of()).toList();
+    private List<String> missing() {
+        return new MissingOriginals(node, table).all(Set.of()).toList();
     }
 
     private static String fileOf(int day) {
         return LAKE + "day=" + day + "/a.parquet";
-    }
-
-    private static Folders folderOf(int day) {
-        return Folders.holding(List.of(fileOf(day)));
     }
 
     private static TableState tableWithAFile() {

@@ -3,7 +3,6 @@ package io.tidemark.node.api;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.cleanup.MissingOriginals;
 import io.tidemark.engine.cluster.server.Server;
-import io.tidemark.engine.imports.MissingFiles;
 import io.tidemark.node.access.Access;
 import io.tidemark.node.access.FileAccess;
 import io.tidemark.node.http.Exchange;
@@ -13,6 +12,7 @@ import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Lets a table's owner say that imported files which it no longer reads are gone on purpose. */
 record MissingFileRoutes(Storage node, Server server, FileAccess access) {
@@ -28,8 +28,10 @@ record MissingFileRoutes(Storage node, Server server, FileAccess access) {
 
     private Object list(Exchange exchange) {
         TableState table = table(exchange);
-        String location = access.of(exchange.visit().caller()).check(exchange.requiredQuery("place"));
-        return Map.of("files", new MissingFiles(node, table).originalsAt(location));
+        var _ = access.of(exchange.visit().caller()).check(exchange.requiredQuery("place"));
+        return Map.of(
+                "files",
+                new MissingOriginals(node, table).all(Set.of()).distinct().toList());
     }
 
     private Object accept(Exchange exchange) {

@@ -124,13 +124,19 @@ final class LossMutations {
                     .shownBy("TwinsTest#*nsettledKeys*"),
             new Mutation(
                             "veiled-original",
-                            "A missing original stops imports from every folder that its erased path may have named",
+                            "A missing original stops imports, also once its path is erased",
                             "Pass over such files",
                             new Edit(
                                     "MissingOriginals",
-                                    "? folders.hasAnyBelow(Folders.of(file.location()))",
-                                    "? false"))
-                    .shownBy("MissingOriginalsTest#onlyTheAsked*"));
+                                    ".filter(file -> !isExplained(file.location(), known))",
+                                    ".filter(file -> !file.veiled() && !isExplained(file.location(), known))"))
+                    .shownBy("MissingOriginalsTest#everyFolderCounts*"),
+            new Mutation(
+                            "lost-list-of-originals",
+                            "An import is refused while a list of originals is lost",
+                            "Take it for empty",
+                            new Edit("MissingOriginals", "return Stream.concat(absent, unknown);", "return absent;"))
+                    .shownBy("MissingOriginalsTest#aLostList*"));
 
     private LossMutations() {}
 }

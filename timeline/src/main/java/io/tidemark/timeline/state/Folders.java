@@ -34,14 +34,6 @@ public final class Folders {
         return names.contains(folder) || (withSubfolders && folder.startsWith(names.first()));
     }
 
-    public boolean hasAnyFrom(String first, String last) {
-        return has(first) || !names.subSet(first, true, last, true).isEmpty();
-    }
-
-    public boolean hasAnyBelow(String folder) {
-        return has(folder) || (names.ceiling(folder) instanceof String next && next.startsWith(folder));
-    }
-
     /** All of them are in this one. */
     public String common() {
         String first = names.first();

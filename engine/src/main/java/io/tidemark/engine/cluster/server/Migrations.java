@@ -33,6 +33,11 @@ public interface Migrations {
         return TimeUnits.MICROSECONDS;
     }
 
+    /** Whether the table once took files that no list has. */
+    default boolean awaitsSearchForOriginals(Storage node, TableState table) {
+        return false;
+    }
+
     /** For one open table. */
     default SourceDoubts doubts(Storage node, SourceDoubts.Means means) {
         return SourceDoubts.NONE;

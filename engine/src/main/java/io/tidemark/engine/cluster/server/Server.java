@@ -412,6 +412,10 @@ public final class Server implements AutoCloseable {
         forerunners.refuseIfCommitted(table, requestId, earlierId, seen);
     }
 
+    public boolean awaitsSearchForOriginals(TableState table) {
+        return host.migrations().awaitsSearchForOriginals(host.node(), table);
+    }
+
     /** What a purge cannot tell yet. */
     public Stream<Unerased.Holder> unerasedUntilMigrated(TableState table) {
         return host.migrations().unerased(host.node(), table);
