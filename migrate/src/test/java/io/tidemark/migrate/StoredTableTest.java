@@ -9,6 +9,7 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.backup.BackupProgress;
 import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
@@ -21,6 +22,7 @@ import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.DeleteWhere;
 import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Condition;
@@ -32,6 +34,7 @@ import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schemas;
+import io.tidemark.store.BackupPlace;
 import io.tidemark.store.FolderStore;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
@@ -160,6 +163,19 @@ class StoredTableTest {
             })
     void opensFromItsLogAlone(String format) throws IOException {
         readAndWrite(load(format, location -> !location.contains("/checkpoints/")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    void allItsObjectsPassTheChecksOfABackup(int format) throws IOException {
+        load("format-" + format, location -> true);
+        ObjectStore place = new MemoryStore();
+
+        server.backUp(BackupPlace.take(place, new BackupPlace.Owner("00", "era")), new BackupProgress());
+
+        assertThat(NamedObjects.of(stored()).filter(object -> object.startsWith("tables/")))
+                .isNotEmpty()
+                .allSatisfy(object -> assertThat(place.stat(object)).isEqualTo(store.stat(object)));
     }
 
     @ParameterizedTest

@@ -9,6 +9,7 @@ import io.tidemark.delta.DeltaSources;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.backup.CutRuns;
 import io.tidemark.engine.cleanup.StagedTables;
 import io.tidemark.engine.cluster.identity.Proofs;
 import io.tidemark.engine.cluster.identity.StaleProofs;
@@ -266,6 +267,7 @@ public final class Node implements AutoCloseable {
             Supplier<Era> joining = () -> notesDir instanceof Path dir ? eras.join(dir) : eras.join();
             Era era = storeWait.retrying(joining, joining);
 
+            storeWait.until(() -> CutRuns.settleIn(cluster, scheduler));
             Supplier<Restarts> listing = () -> Restarts.of(cluster, era);
             Restarts restarts = storeWait.retrying(listing, listing);
             SlotNotes notes = notesDir == null ? SlotNotes.NONE : new FolderSlotNotes(notesDir, era, scheduler);

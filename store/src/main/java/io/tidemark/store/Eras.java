@@ -226,10 +226,17 @@ public final class Eras {
             // A running server has replaced the canary meanwhile.
             return settle(evidence);
         }
-        long firstInstant = evidence == Evidence.NONE && listed.isEmpty() && !hasHadATable()
+        long reached = Math.max(
+                BackupTrail.lastStartIn(store),
+                last.map(entry -> entry.era().firstInstant()).orElse(0L));
+        long firstInstant = evidence == Evidence.NONE && listed.isEmpty() && reached == 0 && !hasHadATable()
                 ? 0
-                : instantAbove(last.map(entry -> entry.era().firstInstant()).orElse(0L));
+                : instantAbove(reached);
         Era begun = new Era(scheduler.uniqueName(), firstInstant);
+        if (listed.isEmpty()) {
+            BackupTrail.restartsIn(store)
+                    .forEach(restart -> restart.before(begun).noteIn(store, begun));
+        }
         Era settled = append(listed, begun, true);
         if (!settled.equals(begun)) {
             return evidence == Evidence.DECLARED ? begin() : settled;

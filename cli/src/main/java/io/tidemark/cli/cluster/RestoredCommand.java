@@ -2,6 +2,7 @@ package io.tidemark.cli.cluster;
 
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.BackupPlace;
 import io.tidemark.store.Era;
 import io.tidemark.store.Eras;
 import io.tidemark.store.ObjectStore;
@@ -41,6 +42,7 @@ public final class RestoredCommand implements Runnable {
         URI main = StoreConfig.address(address);
         try (SystemScheduler scheduler = new SystemScheduler();
                 ObjectStore store = Stores.openMainAlone(main)) {
+            BackupPlace.refuseToRunOn(store);
             if (takeStores) {
                 Stores.takeFurtherStores(main, scheduler)
                         .forEach(taken -> spec.commandLine().getOut().println("Took " + taken + "."));

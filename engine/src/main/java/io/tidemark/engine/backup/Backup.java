@@ -5,16 +5,18 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.BackupPlace;
+import io.tidemark.store.BackupTrail;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Restarts;
 import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.LiveNames;
-import io.tidemark.timeline.state.TableState;
-import java.util.ArrayList;
+import io.tidemark.timeline.log.LogMemory;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -24,43 +26,46 @@ import java.util.stream.Stream;
 public final class Backup {
     private static final int PARALLEL_NAMES = 8;
     private static final int MOST_FAILURES = 16;
-    private static final List<String> FOLDERS_OF_NOTES = List.of("catalog/", "places/", "witness/@dropped/");
-
-    /** These are about running nodes and their stores, or about rows that a backup does not hold. */
-    private static final List<String> LEFT_OUT = Stream.of(
-                    "panel", "reserve", "retired", "called", "staged", "kept", "kept-for", "tables")
-            .map(folder -> "catalog/@" + folder + "/")
-            .toList();
-
-    /** A restored cluster puts its live tables on the agenda by itself. A dropped one's visits delete its notes. */
-    private static final String AGENDA = "catalog/@agenda/";
 
     private final Copier copier;
     private final BackupPlace place;
+    private final SharedRun run;
+    private final Restarts restarts;
     private final Function<String, LiveTable> tablesById;
     private final Catalog catalog;
     private final Catalog heldCatalog;
     private final LiveNames heldNames;
-    private final Set<String> droppedIds = ConcurrentHashMap.newKeySet();
+    private final Map<String, List<String>> notesOfEarlierRuns;
     private final Map<String, TidemarkException> failures = new ConcurrentSkipListMap<>();
 
     public Backup(
             Scheduler scheduler,
             ObjectStore cluster,
+            LogMemory server,
             Function<String, LiveTable> tablesById,
             BackupPlace place,
             BackupProgress progress) {
         this.copier = new Copier(scheduler, cluster, place.store(), progress);
         this.place = place;
+        this.run = new SharedRun(
+                scheduler.uniqueName(),
+                copier,
+                place,
+                new BackupTrail(cluster, place.store(), server.firstInstant()),
+                new Notes(copier));
+        this.restarts = server.restarts();
         this.tablesById = tablesById;
         this.catalog = new Catalog(cluster);
         this.heldCatalog = new Catalog(place.store());
         this.heldNames = new LiveNames(place.store());
+        this.notesOfEarlierRuns = RunNotes.listedIn(place.store());
     }
 
     /** A table that is damaged does not keep the others from being copied, and is named in the error. */
     public BackupReport run() {
         List<String> namesHeld = tableNamesIn(heldCatalog);
+        new Ancestry(copier, place, run.trail(), restarts, tablesById).require(namesHeld);
+        run.trail().begin(restarts);
         List<LiveNames.Entry> live = new LiveNames(copier.cluster).entries();
         List<String> names = Stream.of(
                         namesHeld.stream(), live.stream().map(LiveNames.Entry::name), tableNamesIn(catalog).stream())
@@ -72,19 +77,19 @@ public final class Backup {
                 live.stream().collect(Collectors.groupingBy(LiveNames.Entry::name));
         copier.progress.tables.set(liveByName.size());
 
-        // A note is written before what it guards, so a table must not come without it.
-        notes().copyAdded();
+        run.notes().copyAll();
         List<BackupReport.Table> tables = copier
                 .scheduler
                 .map(names, PARALLEL_NAMES, name -> tryToCopy(name, liveByName.getOrDefault(name, List.of())))
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();
-        Mirror notes = notes();
-        notes.copyAdded();
+        List<String> goneNotes = run.notes().copyAll();
+        run.trail().tidy();
         if (failures.values().stream().allMatch(failure -> failure.code() == ErrorCode.DAMAGED)) {
             place.complete();
-            notes.removeGone();
+            run.notes().requireSound();
+            copier.remove(goneNotes);
         }
         if (!failures.isEmpty()) {
             throw failure();
@@ -100,18 +105,6 @@ public final class Backup {
 
     private static List<String> tableNamesIn(Catalog catalog) {
         return catalog.names().stream().filter(name -> !name.startsWith("@")).toList();
-    }
-
-    private Mirror notes() {
-        return Mirror.of(copier, FOLDERS_OF_NOTES, this::isNote);
-    }
-
-    private boolean isNote(String location) {
-        if (location.startsWith(AGENDA)) {
-            return droppedIds.contains(location.substring(location.lastIndexOf('-') + 1));
-        }
-        return !location.startsWith("catalog/")
-                || (location.startsWith("catalog/@") && LEFT_OUT.stream().noneMatch(location::startsWith));
     }
 
     private Optional<BackupReport.Table> tryToCopy(String name, List<LiveNames.Entry> live) {
@@ -133,7 +126,7 @@ public final class Backup {
         }
     }
 
-    /** The newest table of the name comes first, so that the backup has the one before for as long as it can. */
+    /** The newest table comes first. Its entry is the one step that gives it the name, and only then do the earlier ones go. */
     private Optional<BackupReport.Table> copy(String name, List<LiveNames.Entry> live) {
         List<Catalog.Entry> held = heldCatalog.readableEntries(name);
         Optional<Catalog.Entry> latest = catalog.latest(name);
@@ -146,29 +139,38 @@ public final class Backup {
             throw new DamagedObjectException(
                     copier.cluster.uriOf("catalog/" + name + "/"), "it has lost an entry. Restore that");
         }
-        List<TableCopy.Held> copies = new ArrayList<>();
-        for (Catalog.Entry entry : entries.reversed()) {
-            copies.add(new TableCopy(copier, place, entry.tableId(), tablesById.apply(entry.tableId())).run());
+        Map<Catalog.Entry, RunNotes> notes = new HashMap<>();
+        entries.forEach(entry -> notes.put(
+                entry,
+                new RunNotes(
+                        place.store(), entry.tableId(), notesOfEarlierRuns.getOrDefault(entry.tableId(), List.of()))));
+        if (!entries.isEmpty() && !held.contains(entries.getLast())) {
+            Stream.concat(held.reversed().stream().limit(1), Stream.of(entries.getLast()))
+                    .forEach(entry -> Objects.requireNonNull(notes.get(entry)).open(name, run.id()));
         }
-        for (Catalog.Entry entry : entries) {
-            if (!held.contains(entry) && !heldCatalog.claim(entry)) {
-                throw place.ofAnotherHistory("it has another table '" + name + "'");
-            }
-        }
-        copies.reversed().forEach(copy -> list(copy.state()));
+        List<TableCopy.Held> copies = entries.reversed().stream()
+                .map(entry -> copy(entry, held.contains(entry), Objects.requireNonNull(notes.get(entry))))
+                .toList();
         return copies.stream()
                 .filter(copy -> !copy.state().header().dropped())
                 .findFirst()
                 .map(copy -> new BackupReport.Table(name, copy.state().instant(), copy.bytes(), copy.outside()));
     }
 
-    private void list(TableState table) {
-        if (table.header().dropped()) {
-            droppedIds.add(table.id());
-            heldNames.remove(table.name(), table.id());
-        } else {
-            heldNames.add(table.name(), table.id());
+    private TableCopy.Held copy(Catalog.Entry entry, boolean isHeld, RunNotes notes) {
+        String id = entry.tableId();
+        TableCopy.Held copy = new TableCopy(run, id, tablesById.apply(id), notes).run();
+        if (!isHeld && !heldCatalog.claim(entry)) {
+            throw place.ofAnotherHistory("it has another table '" + entry.name() + "'");
         }
+        if (copy.state().header().dropped()) {
+            run.notes().noteDropOf(id);
+            heldNames.remove(entry.name(), id);
+        } else {
+            heldNames.add(entry.name(), id);
+        }
+        notes.close();
+        return copy;
     }
 
     /** Its code says whether a repeat may get further. */

@@ -1,5 +1,6 @@
 package io.tidemark.engine.backup;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.HeapGate;
 import io.tidemark.core.MissingObjectException;
@@ -8,23 +9,33 @@ import io.tidemark.engine.job.Groups;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.store.Slice;
 import io.tidemark.store.Upload;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
-/** Moves objects from a cluster into its backup, under the same names. */
+/** Moves objects from a cluster into its backup. A copy appears only once its bytes have passed their check. */
 final class Copier {
     private static final int PARALLEL_OBJECTS = 8;
     private static final int OBJECTS_PER_DELETE = 1000;
-    private static final int READ_BYTES = 8 << 20;
     private static final long UNCOUNTED_BYTES = 256 << 10;
 
     /** An upload to a bucket has several parts under way. */
     private static final long MOST_BYTES_OF_AN_UPLOAD = 64 << 20;
+
+    interface Check {
+        /** Throws {@link DamagedObjectException} unless the object is sound. It reads that from {@code bytes}. */
+        void require(ObjectInfo object, ObjectStore bytes);
+    }
+
+    /** The objects that are in neither had left their store. */
+    record Outcome(List<ObjectInfo> sound, SortedMap<String, DamagedObjectException> damaged) {}
 
     final Scheduler scheduler;
     final ObjectStore cluster;
@@ -32,16 +43,12 @@ final class Copier {
     final BackupProgress progress;
     private final boolean toABucket;
 
-    /** Until the backup's endpoint has proved unable to read the cluster's bucket. */
-    private volatile boolean storeCopies;
-
     Copier(Scheduler scheduler, ObjectStore cluster, ObjectStore backup, BackupProgress progress) {
         this.scheduler = scheduler;
         this.cluster = cluster;
         this.backup = backup;
         this.progress = progress;
         this.toABucket = Locations.isS3Uri(backup.uriOf(""));
-        this.storeCopies = toABucket;
     }
 
     /** By location. */
@@ -51,8 +58,12 @@ final class Copier {
                 .collect(Collectors.toMap(ObjectInfo::location, object -> object, (first, _) -> first));
     }
 
-    /** Returns those that it has copied. The others had left the cluster. */
-    List<ObjectInfo> copy(List<ObjectInfo> objects) {
+    Outcome copy(List<ObjectInfo> objects, Check check) {
+        return copy(objects, check, UnaryOperator.identity());
+    }
+
+    /** @param target gives each copy its name */
+    Outcome copy(List<ObjectInfo> objects, Check check, UnaryOperator<String> target) {
         AtomicLong waiting =
                 new AtomicLong(objects.stream().mapToLong(ObjectInfo::size).sum());
         progress.waitingBytes.addAndGet(waiting.get());
@@ -62,17 +73,15 @@ final class Copier {
             progress.copiedBytes.addAndGet(bytes);
         };
         try {
-            return scheduler
-                    .map(
-                            objects,
-                            PARALLEL_OBJECTS,
-                            object -> copy(object, moved) ? List.of(object) : List.<ObjectInfo>of())
-                    .stream()
-                    .flatMap(List::stream)
-                    .toList();
+            return each(objects, object -> copy(object, check, target.apply(object.location()), moved));
         } finally {
             progress.waitingBytes.addAndGet(-waiting.get());
         }
+    }
+
+    /** For objects that the backup has. */
+    Outcome checkCopies(List<ObjectInfo> copies, Check check) {
+        return each(copies, copy -> check.require(copy, new Passage(backup, copy, (_, _) -> progress.requireWanted())));
     }
 
     void remove(List<String> locations) {
@@ -83,47 +92,50 @@ final class Copier {
         }
     }
 
-    private boolean copy(ObjectInfo object, LongConsumer moved) {
-        progress.requireWanted();
-        String uri = storeCopies && object.size() > UNCOUNTED_BYTES ? cluster.uriOf(object.location()) : "";
-        boolean asks = Locations.isS3Uri(uri);
-        try {
-            if (asks && backup.copyWithin(new ObjectInfo(uri, object.size(), object.etag()), object.location())) {
-                moved.accept(object.size());
-            } else {
-                passThrough(object, moved);
-                if (asks && object.size() <= MOST_BYTES_OF_AN_UPLOAD) {
-                    storeCopies = false;
-                }
+    private Outcome each(List<ObjectInfo> objects, Consumer<ObjectInfo> work) {
+        SortedMap<String, DamagedObjectException> damaged = new ConcurrentSkipListMap<>();
+        List<List<ObjectInfo>> sound = scheduler.map(objects, PARALLEL_OBJECTS, object -> {
+            progress.requireWanted();
+            try {
+                withRoomFor(object, () -> work.accept(object));
+                return List.of(object);
+            } catch (MissingObjectException gone) {
+                return List.of();
+            } catch (DamagedObjectException damage) {
+                damaged.put(object.location(), damage);
+                return List.of();
             }
-        } catch (MissingObjectException e) {
-            return false;
-        }
-        progress.copiedObjects.incrementAndGet();
-        return true;
+        });
+        return new Outcome(sound.stream().flatMap(List::stream).toList(), damaged);
     }
 
-    private void passThrough(ObjectInfo object, LongConsumer moved) {
+    private void withRoomFor(ObjectInfo object, Runnable work) {
         if (object.size() <= UNCOUNTED_BYTES) {
-            backup.put(object.location(), cluster.get(object.location()));
-            moved.accept(object.size());
+            work.run();
             return;
         }
-        int bufferBytes = (int) Math.min(object.size(), READ_BYTES);
-        long heapBytes = bufferBytes + (toABucket ? Math.min(2 * object.size(), MOST_BYTES_OF_AN_UPLOAD) : 0);
+        // A step, and what its check reads of it.
+        long heapBytes = 2 * Math.min(object.size(), Passage.STEP_BYTES)
+                + (toABucket ? Math.min(2 * object.size(), MOST_BYTES_OF_AN_UPLOAD) : 0);
         HeapGate.during(scheduler, scheduler.heap().claim(HeapAccount.BULK), heapBytes, () -> {
-            byte[] buffer = new byte[bufferBytes];
-            try (Upload upload = backup.upload(object.location())) {
-                for (long offset = 0; offset < object.size(); offset += bufferBytes) {
-                    progress.requireWanted();
-                    int length = (int) Math.min(bufferBytes, object.size() - offset);
-                    cluster.read(new Slice(object.location(), offset, length), null, buffer, 0);
-                    upload.write(buffer, 0, length);
-                    moved.accept(length);
-                }
-                upload.finish();
-            }
+            work.run();
             return true;
         });
+    }
+
+    private void copy(ObjectInfo object, Check check, String target, LongConsumer moved) {
+        try (Upload upload = object.size() <= UNCOUNTED_BYTES
+                ? Upload.buffered(bytes -> backup.put(target, bytes))
+                : backup.upload(target)) {
+            Passage passage = new Passage(cluster, object, (bytes, length) -> {
+                progress.requireWanted();
+                upload.write(bytes, 0, length);
+                moved.accept(length);
+            });
+            check.require(object, passage);
+            passage.finish();
+            upload.finish();
+        }
+        progress.copiedObjects.incrementAndGet();
     }
 }

@@ -3,9 +3,8 @@ package io.tidemark.engine.backup;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.cleanup.ReleasedFiles;
+import io.tidemark.engine.job.NamedObject;
 import io.tidemark.format.part.TablePaths;
-import io.tidemark.store.BackupPlace;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.Unfinished;
 import io.tidemark.timeline.log.Head;
@@ -13,6 +12,8 @@ import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,19 +21,23 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Brings one table's backup to a fresh state, which it stores as a checkpoint. Runs need no lock, by three rules
  * (journal/models/backup.pml):
  *
  * <ol>
- *   <li>A checkpoint is written only after its objects, and the one with the highest slot counts.
+ *   <li>A checkpoint is written only after its objects have been checked and copied, and the one with the highest slot counts.
  *   <li>Only then are objects deleted, and only those that the backup had before the state was read. An earlier state
  *       named those, so if this one does not, no later one will.
  *   <li>Only checkpoints of lower slots are deleted.
  * </ol>
  */
 final class TableCopy {
+    private static final Logger LOG = LoggerFactory.getLogger(TableCopy.class);
+
     /** A pin holds up all of a table's cleanup and erasure, so more than this is first copied without one. */
     private static final long BYTES_UNDER_A_PIN = 256 << 20;
 
@@ -45,18 +50,24 @@ final class TableCopy {
     /** @param outside null if it has none */
     record Held(TableState state, long bytes, @Nullable OutsideFiles outside) {}
 
+    private final SharedRun run;
     private final Copier copier;
-    private final BackupPlace place;
     private final LiveTable table;
+    private final RunNotes notes;
     private final TablePaths paths;
     private final TableLog log;
+
+    /** Copies in the backup that have failed their check, and have not been replaced. Null until it has looked. */
+    private @Nullable Set<String> rotten;
+
     private long bytesOfLastPass;
     private @Nullable Held held;
 
-    TableCopy(Copier copier, BackupPlace place, String id, LiveTable table) {
-        this.copier = copier;
-        this.place = place;
+    TableCopy(SharedRun run, String id, LiveTable table, RunNotes notes) {
+        this.run = run;
+        this.copier = run.copier();
         this.table = table;
+        this.notes = notes;
         this.paths = new TablePaths(id);
         this.log = new TableLog(copier.backup, id);
     }
@@ -101,39 +112,39 @@ final class TableCopy {
         copier.progress.requireWanted();
         long heldSlot = log.latestCheckpointSlot();
         Map<String, ObjectInfo> before = Copier.listing(copier.backup, folders());
-        Mirror released = releasedFiles();
+        ReleasedLists released = ReleasedLists.of(copier, paths);
         Head head = withoutDroppedRows(table.latest());
         if (head.slot() < heldSlot) {
             throw hasGoneBack(head);
         }
+        boolean dropped = head.state().header().dropped();
         // A list that came after the state would say that the table has rows which it lacks.
-        boolean listsAreOfTheState = releasedFiles().added().equals(released.added());
+        boolean listsAreOfTheState = dropped || released.areStillAll();
 
         Set<String> wanted = Contents.of(head.state());
-        List<ObjectInfo> copied = copier.copy(lacking(wanted, before));
-        bytesOfLastPass = copied.stream().mapToLong(ObjectInfo::size).sum();
-        Map<String, ObjectInfo> after = copied.isEmpty() ? before : Copier.listing(copier.backup, folders());
+        Set<String> unsound = rottenAmong(wanted, before, head, heldSlot);
+        List<ObjectInfo> lacking = lacking(wanted, without(unsound, before));
+        Copier.Outcome copied = copier.copy(lacking, new Soundness(head.state(), lacking, copier.scheduler));
+        copied.sound().forEach(object -> unsound.remove(object.location()));
+        bytesOfLastPass = copied.sound().stream().mapToLong(ObjectInfo::size).sum();
+        Map<String, ObjectInfo> after =
+                without(unsound, copied.sound().isEmpty() ? before : Copier.listing(copier.backup, folders()));
         if (!listsAreOfTheState
-                || !copied.stream().allMatch(object -> has(after, object))
-                || !isWhole(head, wanted, after)) {
+                || !copied.sound().stream().allMatch(object -> has(after, object))
+                || !isWhole(head, after, copied.damaged())
+                || (!dropped && !released.copyToWaitFor(head.slot(), notes))) {
             return false;
         }
 
-        place.requireStillOwn();
-        OutsideFiles outside = OutsideFiles.noteIn(copier.backup, head.state());
-        if (!log.keepAsABackup(head, copier.scheduler)) {
-            throw hasGoneBack(head);
-        }
-        if (!head.state().header().dropped() && !released.copyAdded()) {
-            return false;
-        }
-        released.removeGone();
+        OutsideFiles outside = publish(head, heldSlot, unsound.isEmpty());
         removeNeedless(
                 head,
-                before.keySet().stream()
-                        .filter(location -> !wanted.contains(location)
-                                && !location.startsWith(paths.released())
-                                && (outside == null || !outside.list().endsWith(location))));
+                Stream.concat(
+                        dropped ? released.held() : released.givenUp(),
+                        before.keySet().stream()
+                                .filter(location -> (!wanted.contains(location) || unsound.contains(location))
+                                        && !location.startsWith(paths.released())
+                                        && (outside == null || !outside.list().endsWith(location)))));
         held = new Held(
                 head.state(),
                 wanted.stream()
@@ -144,16 +155,51 @@ final class TableCopy {
         return true;
     }
 
+    /** The checkpoint is the one step. What must come with it is written first, in a form that counts only once it is there. */
+    private @Nullable OutsideFiles publish(Head head, long heldSlot, boolean allAreChecked) {
+        TableState state = head.state();
+        run.place().requireStillOwn();
+        OutsideFiles outside = OutsideFiles.noteIn(copier.backup, state);
+        if (head.slot() > heldSlot) {
+            run.notes().copyFor(state.name(), state.id());
+            run.trail().step();
+            if (state.header().dropped()) {
+                notes.open(state.name(), run.id());
+            } else if (allAreChecked) {
+                notes.noteChecked(head.slot(), RunNotes.ALL_SHARES);
+            }
+        }
+        if (!log.keepAsABackup(head, copier.scheduler)) {
+            throw hasGoneBack(head);
+        }
+        notes.release(slot -> slot == head.slot() && !state.header().dropped());
+        return outside;
+    }
+
+    private Set<String> rottenAmong(Set<String> wanted, Map<String, ObjectInfo> inBackup, Head head, long heldSlot) {
+        if (rotten == null) {
+            rotten = head.state().header().dropped()
+                    ? new HashSet<>()
+                    : new UncheckedCopies(copier, notes)
+                            .damagedAmong(
+                                    inBackup.values().stream().filter(copy -> wanted.contains(copy.location())),
+                                    head.state(),
+                                    heldSlot);
+        }
+        return rotten;
+    }
+
+    private static Map<String, ObjectInfo> without(Set<String> locations, Map<String, ObjectInfo> listing) {
+        if (locations.isEmpty()) {
+            return listing;
+        }
+        Map<String, ObjectInfo> others = new HashMap<>(listing);
+        others.keySet().removeAll(locations);
+        return others;
+    }
+
     private List<String> folders() {
         return List.of(paths.root(), paths.incoming());
-    }
-
-    private Mirror releasedFiles() {
-        return Mirror.of(copier, foldersOfReleasedFiles(), _ -> true);
-    }
-
-    private List<String> foldersOfReleasedFiles() {
-        return List.of(paths.released(), ReleasedFiles.witnessFolder(paths));
     }
 
     private static Head withoutDroppedRows(Head head) {
@@ -177,35 +223,42 @@ final class TableCopy {
         return inBackup.get(object.location()) instanceof ObjectInfo copy && copy.size() >= object.size();
     }
 
-    /** Cleanup deletes nothing that the latest state names. So the cluster has lost such an object, and goes on without it if it can. */
-    private boolean isWhole(Head head, Set<String> wanted, Map<String, ObjectInfo> inBackup) {
-        Set<String> absent = wanted.stream()
-                .filter(location -> !inBackup.containsKey(location) && !inBackup.containsKey(Contents.twinOf(location)))
-                .collect(Collectors.toSet());
+    /**
+     * Cleanup deletes nothing that the latest state names. So the cluster has lost such an object, and goes on without it if it can.
+     *
+     * @param damaged those of the cluster's that have failed their check
+     */
+    private boolean isWhole(Head head, Map<String, ObjectInfo> inBackup, Map<String, DamagedObjectException> damaged) {
+        List<NamedObject> absent = Contents.described(head.state())
+                .filter(object -> object.locations().noneMatch(inBackup::containsKey))
+                .toList();
         if (absent.isEmpty()) {
             return true;
         }
-        if (!lacking(absent, inBackup).isEmpty()
-                || !Contents.of(table.latest().state()).containsAll(absent)) {
+        Set<String> locations = absent.stream().flatMap(NamedObject::locations).collect(Collectors.toSet());
+        if (!lacking(locations, inBackup).stream().map(ObjectInfo::location).allMatch(damaged::containsKey)
+                || !Contents.of(table.latest().state()).containsAll(locations)) {
             return false;
         }
-        Contents.irreplaceable(head.state())
-                .filter(absent::contains)
-                .findFirst()
-                .ifPresent(lost -> {
-                    throw new DamagedObjectException(
-                            copier.cluster.uriOf(lost),
-                            "it is missing. Restore it, or run `tidemark repair "
-                                    + head.state().name() + "`");
-                });
+        for (NamedObject object : absent) {
+            DamagedObjectException damage = damaged.get(object.location());
+            if (object.isIrreplaceableIn(head.state())) {
+                throw new DamagedObjectException(
+                        copier.cluster.uriOf(object.location()),
+                        (damage == null ? "it is missing" : damage.problem()) + ". Restore it, or run `tidemark repair "
+                                + head.state().name() + "`");
+            }
+            if (damage != null) {
+                LOG.warn("A backup leaves out an object that its table can make again. {}", damage.getMessage());
+            }
+        }
         return true;
     }
 
-    private void removeNeedless(Head head, Stream<String> unnamed) {
+    private void removeNeedless(Head head, Stream<String> needless) {
         boolean dropped = head.state().header().dropped();
-        Stream<String> ofDrop =
-                dropped ? Copier.listing(copier.backup, foldersOfReleasedFiles()).keySet().stream() : Stream.empty();
-        copier.remove(Stream.concat(ofDrop, unnamed).sorted().toList());
+        copier.remove(needless.sorted().toList());
+        notes.forgetThrough(head.slot());
         copier.backup.discardUnfinished(
                 List.of(paths.root(), paths.incoming(), TableLog.folderOf(paths.tableId())),
                 write -> dropped ? !isOfALaterLog(write, head) : isAbandoned(write, head));
@@ -225,6 +278,6 @@ final class TableCopy {
     }
 
     private TidemarkException hasGoneBack(Head head) {
-        return place.ofAnotherHistory("the log of table '" + head.state().name() + "' has gone back");
+        return run.place().ofAnotherHistory("the log of table '" + head.state().name() + "' has gone back");
     }
 }

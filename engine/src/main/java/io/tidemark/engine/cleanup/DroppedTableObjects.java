@@ -26,13 +26,7 @@ public final class DroppedTableObjects {
     public void delete() {
         Head head = timeline.forgetDroppedContents();
         if (!head.state().header().keepsFiles()) {
-            for (String folder : List.of(
-                    head.state().paths().root(),
-                    head.state().paths().incoming(),
-                    FooterPacks.folderOf(head.state().id()),
-                    ReleasedFiles.witnessFolder(head.state().paths()))) {
-                Stretches.of(store, folder, heap).forEach(store::delete);
-            }
+            deleteFiles(store, heap, head.state().paths());
         }
         timeline.keepOnlyACheckpoint(head);
         TablePaths paths = head.state().paths();
@@ -43,5 +37,16 @@ public final class DroppedTableObjects {
                         || !target.startsWith(TableLog.folderOf(paths.tableId()))
                         || timeline.log().isTrimmedBy(head.slot(), target)
                         || timeline.log().isPageLeftBy(head.state(), target));
+    }
+
+    /** All but the log. */
+    public static void deleteFiles(ObjectStore store, Heap heap, TablePaths paths) {
+        for (String folder : List.of(
+                paths.root(),
+                paths.incoming(),
+                FooterPacks.folderOf(paths.tableId()),
+                ReleasedFiles.witnessFolder(paths))) {
+            Stretches.of(store, folder, heap).forEach(store::delete);
+        }
     }
 }

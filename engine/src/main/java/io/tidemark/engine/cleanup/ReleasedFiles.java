@@ -240,7 +240,15 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
     }
 
     private String witnessOf(String list) {
-        return witnessFolder(paths) + firstIdOf(list).substring(paths.released().length());
+        return witnessOf(paths, list);
+    }
+
+    /** A list shares it with its successors. */
+    public static String witnessOf(TablePaths paths, String list) {
+        return witnessFolder(paths)
+                + list.substring(
+                        paths.released().length(),
+                        list.indexOf('-', paths.released().length()) + 1);
     }
 
     private boolean isDamaged(String list) {

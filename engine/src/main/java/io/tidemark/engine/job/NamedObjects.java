@@ -1,24 +1,22 @@
 package io.tidemark.engine.job;
 
-import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.run.Shard;
-import io.tidemark.format.vector.DeleteLogShard;
-import io.tidemark.store.Slice;
-import io.tidemark.store.Twins;
+import io.tidemark.format.tail.PartKeys;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.FilesByLocation;
 import io.tidemark.timeline.state.Index;
-import io.tidemark.timeline.state.ReceiptRun;
+import io.tidemark.timeline.state.Ranking;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
-import io.tidemark.timeline.state.TailCommit;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The objects that a table's state names. */
@@ -61,42 +59,70 @@ public final class NamedObjects {
 
     /** Of the data files themselves, only the chosen ones. */
     public static Stream<String> of(TableState state, FileQuery dataFiles) {
-
-        Stream<Slice> keys = state.tail().commits().values().stream()
-                .flatMap(commit -> commit.parts().stream())
-                .map(KeysRef::slice);
-        Stream<String> deletes = Stream.concat(keys.map(Slice::location), twinned(state))
-                .flatMap(location -> Stream.of(location, Twins.of(location)));
-        Stream<Slice> entries =
-                state.indexes().values().stream().flatMap(NamedObjects::shards).map(Shard::slice);
-        Stream<String> digests = Stream.concat(
-                        state.ledger().everyRun().stream().map(ReceiptRun::location),
-                        state.tail().ranks().locations())
-                .flatMap(run -> Stream.of(run, Twins.of(run)));
-        return Stream.concat(
-                Stream.concat(
-                        state.files()
-                                .matching(dataFiles)
-                                .map(file -> file.source().location()),
-                        state.files()
-                                .with(FileTrait.WITH_STORED_SUMS)
-                                .flatMap(file -> Stream.ofNullable(file.source().storedSums()))),
-                Stream.concat(deletes, Stream.concat(entries.map(Slice::location), digests)));
+        return described(state, dataFiles).flatMap(NamedObject::locations);
     }
 
-    /** What records deletes, and cannot be made again. Keys that have been moved may outlast their file at any time. */
-    public static Stream<String> twinned(TableState state) {
-        Stream<Slice> keys = TailCommit.partsOf(state.tail().commits().values()).stream()
-                .filter(part -> state.files().addedBy(part) == null
-                        || part.keys()
-                                .slice()
-                                .location()
-                                .startsWith(state.paths().work()))
-                .map(part -> part.keys().slice());
+    /** As {@link #of}, with their kinds. */
+    public static Stream<NamedObject> described(TableState state, FileQuery dataFiles) {
+        return joined(List.of(
+                state.files().matching(dataFiles).map(NamedObject.Rows::new),
+                state.files()
+                        .with(FileTrait.WITH_STORED_SUMS)
+                        .flatMap(file -> Stream.ofNullable(file.source().storedSums()))
+                        .map(NamedObject.Sums::new),
+                ofLiveness(state),
+                state.indexes().values().stream().flatMap(index -> entries(index, shards(index))),
+                state.ledger().everyRun().stream().map(NamedObject.Receipts::new),
+                markers(state.tail().ranks())));
+    }
+
+    /** What jobs that outlast a sequencer have recorded. Their pins keep it from cleanup, and a purge names it. */
+    public static Stream<NamedObject> ofRunningJobs(TableState state) {
         return Stream.concat(
-                state.files().vectorObjects(),
-                Stream.concat(keys, state.tail().log().shards().stream().map(DeleteLogShard::slice))
-                        .map(Slice::location));
+                state.indexes().values().stream()
+                        .flatMap(index -> entries(
+                                index,
+                                index.coverage().merges().values().stream().flatMap(merge -> merge.shards().stream()))),
+                state.pins().values().stream()
+                        .flatMap(pin -> Stream.ofNullable(pin.deletion()))
+                        .flatMap(deletion -> deletion.found().stream())
+                        .flatMap(found -> found.rows().values().stream())
+                        .map(NamedObject.FoundRows::new));
+    }
+
+    /** What records deletes, and cannot be made again. */
+    public static Stream<String> twinned(TableState state) {
+        return ofLiveness(state)
+                .filter(object -> object.isIrreplaceableIn(state))
+                .map(NamedObject::location);
+    }
+
+    private static Stream<NamedObject> ofLiveness(TableState state) {
+        return joined(List.of(
+                state.files().vectorObjects().map(NamedObject.Vectors::new),
+                state.tail().commits().values().stream()
+                        .flatMap(commit -> IntStream.range(0, commit.parts().size())
+                                .mapToObj(part -> new PartKeys(
+                                        commit.instant(), part, commit.parts().get(part))))
+                        .map(NamedObject.Keys::new),
+                state.tail().log().shards().stream().map(NamedObject.Deletes::new)));
+    }
+
+    private static Stream<NamedObject> markers(Ranking ranks) {
+        return Stream.concat(
+                        ranks.markers().values().stream().map(run -> new NamedObject.Markers(run, false)),
+                        Stream.ofNullable(ranks.peaks()).map(peaks -> new NamedObject.Markers(peaks.run(), true)))
+                .filter(markers -> markers.run().location() != null)
+                .map(NamedObject.class::cast);
+    }
+
+    private static Stream<NamedObject> entries(Index index, Stream<Shard> shards) {
+        return shards.map(shard -> new NamedObject.Entries(index.spec().layout(), shard));
+    }
+
+    /** Unlike a flat map, it gathers no kind whole for an iterator. */
+    private static Stream<NamedObject> joined(List<Stream<NamedObject>> kinds) {
+        return kinds.stream().reduce(Stream::concat).orElseThrow();
     }
 
     private static Stream<Shard> shards(Index index) {

@@ -1,5 +1,6 @@
 package io.tidemark.engine.merge;
 
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.SortedStreams;
 import io.tidemark.engine.job.Term;
@@ -16,6 +17,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -49,6 +51,11 @@ public record MarkerRuns(Term term) {
                         now,
                         markers,
                         null);
+    }
+
+    /** Reads all of a stored run from its first copy, and throws unless it is as written. */
+    public static void requireIntact(Storage node, MarkerRun run) {
+        new StoredMarkers(node, run).readBack(Objects.requireNonNull(run.location()));
     }
 
     public void start() {

@@ -87,7 +87,7 @@ record StoredMarkers(Storage node, MarkerRun run) {
     }
 
     /** The next commits will ask for the newest markers, so it leaves those of a small run in the cache. */
-    private void readBack(String copy) {
+    void readBack(String copy) {
         keep(-1, readDirectory(copy));
         for (int first = 0; first < pages(); first += PAGES_PER_READ) {
             List<long[]> read = readPages(copy, first, Math.min(pages(), first + PAGES_PER_READ));

@@ -18,6 +18,7 @@ import io.tidemark.format.parquet.footer.Trailer;
 import io.tidemark.format.parquet.identity.BlockSums;
 import io.tidemark.format.parquet.identity.RestoredFile;
 import io.tidemark.format.parquet.identity.SummedFile;
+import io.tidemark.format.parquet.page.IntactFile;
 import io.tidemark.format.parquet.page.PageStream;
 import io.tidemark.format.parquet.read.FileEnd;
 import io.tidemark.format.parquet.read.FileMap;
@@ -246,6 +247,16 @@ public final class ParquetFiles {
     /** Decodes every page, and throws at one that fails its checksum or cannot be decoded. */
     public void requireSoundPages(ParquetSource source) {
         requireSoundPages(stored(source), footer(source));
+    }
+
+    /** Reads all of a file, and throws unless it matches its digest, or else its checksums. */
+    public void requireIntact(ParquetSource source) {
+        Footer footer = footer(source);
+        if (source.digest() == null) {
+            IntactFile.require(stored(source), footer, scheduler::giveWay);
+        } else if (BlockSums.take(stored(source).store(), source).isEmpty()) {
+            throw new DamagedObjectException(source.location(), "its bytes are not those that were committed");
+        }
     }
 
     /** The first digest and sums of a file. The same pass decodes its pages, as a digest of rot would refuse the sound file. */

@@ -66,6 +66,23 @@ public final class ShardReader {
         return (cached == null ? load(store, limits, layout, address) : cached).having(layout);
     }
 
+    /** Reads all of a shard, a few blocks at a time, and throws unless it is as it was recorded. */
+    public static void requireIntact(ObjectStore store, Layout layout, Shard shard) {
+        if (shard.directoryLength() == UnsortedShard.DIRECTORY_LENGTH) {
+            byte[] sealed = store.read(shard.slice());
+            checkRecorded(shard.address(), UnsortedShard.checksum(sealed));
+            if (!Envelope.isIntact(sealed)) {
+                throw new DamagedObjectException(shard.slice().location(), "its checksum does not match");
+            }
+            return;
+        }
+        ShardReader reader = load(store, RunLimits.DEFAULT, layout, shard.address());
+        for (int from = 0, blocks = reader.directory.blocks(); from < blocks; ) {
+            from = reader.read(store, from, reader.chunkEnd(from, blocks, READ_BYTES))
+                    .to();
+        }
+    }
+
     static ShardReader of(Clipping clipping, Layout layout) {
         Slice blocks = clipping.blocks();
         byte[] sealed = clipping.directory();

@@ -24,7 +24,13 @@ final class BackupMutations {
                             "A backup deletes only what it had before it read the table's state",
                             "Also delete what has come since",
                             new Edit("TableCopy", "before.keySet().stream()", "after.keySet().stream()"))
-                    .shownBy("BackupsTest#aStalledRun*"));
+                    .shownBy("BackupsTest#aStalledRun*"),
+            new Mutation(
+                            "backup-check",
+                            "A copy appears in a backup only once its bytes have passed their check",
+                            "Copy whatever the store has",
+                            new Edit("Copier", "check.require(object, passage);", ""))
+                    .shownBy("BackupsTest#aRotten*"));
 
     private BackupMutations() {}
 }

@@ -30,7 +30,7 @@ final class ErasureMutations {
                     "twin-kept",
                     "A twin stays for as long as its object",
                     "Take it for garbage",
-                    new Edit("NamedObjects", "Stream.of(location, Twins.of(location))", "Stream.of(location)")),
+                    new Edit("NamedObject", "Stream.of(location(), Twins.of(location()))", "Stream.of(location())")),
             new Mutation(
                     "twin-mended",
                     "A lost copy is written again from the other",

@@ -80,7 +80,7 @@ final class MergeMutations {
                     "markers-named",
                     "Cleanup spares the stored markers",
                     "Forget them",
-                    new Edit("Ranking", "Stream.ofNullable(run.location())", "Stream.<String>empty()")),
+                    new Edit("NamedObjects", "markers.run().location() != null", "false")),
             new Mutation(
                     "markers-read-back",
                     "Stored markers are read back before their record",

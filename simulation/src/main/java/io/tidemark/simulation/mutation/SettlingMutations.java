@@ -139,7 +139,7 @@ final class SettlingMutations {
                     "log-named",
                     "Cleanup spares the delete log",
                     "Leave it out of what a state names",
-                    new Edit("NamedObjects", "DeleteLogShard::slice)", "DeleteLogShard::slice).limit(0)")));
+                    new Edit("NamedObjects", "log().shards().stream()", "log().shards().stream().limit(0)")));
 
     private SettlingMutations() {}
 }

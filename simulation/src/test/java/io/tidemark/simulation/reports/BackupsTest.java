@@ -126,6 +126,30 @@ class BackupsTest {
         });
     }
 
+    @Test
+    void aRottenOutputDoesNotReplaceItsSoundInputs() {
+        Story.tell(Story.TAGGED, story -> {
+            BackupCheck place = placeOf(story);
+            String input = story.fileOf(story.write(row(1, "a")));
+            story.write(row(2, "b"));
+            backUp(story, story.client, place);
+            story.compact();
+            story.cleanAll();
+            String output = story.state()
+                    .retainedFiles()
+                    .findFirst()
+                    .orElseThrow()
+                    .source()
+                    .location();
+            story.cluster.oracle().corrupt(output, 10);
+
+            assertThatThrownBy(() -> backUp(story, story.client, place)).hasMessageContainingAll("events", output);
+
+            assertThat(place.objects().stat(input)).isPresent();
+            assertThat(place.objects().stat(output)).isEmpty();
+        });
+    }
+
     /** Returns whether the hold has caught a request. */
     private static boolean awaitEither(Story story, Hold hold, CompletableFuture<?> run) {
         story.await("a copy or the end", () -> hold.isCaught() || run.isDone());

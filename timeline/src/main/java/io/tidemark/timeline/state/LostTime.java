@@ -17,16 +17,26 @@ public record LostTime(long fromMillis, long toMillis) {
                 .filter(event -> event.kind() == Event.Kind.RESTORE)
                 .flatMap(restore -> Stream.ofNullable(state.history().lowerEntry(restore.instant()))
                         .map(Map.Entry::getValue)
-                        .map(last -> between(last, restore, PassedTime.recorded(state))));
-        List<LostTime> left = Stream.concat(beforeTheFirstEvent(state), retained)
-                .filter(LostTime::lasts)
+                        .flatMap(last -> between(last, restore, PassedTime.recorded(state))
+                                .outsideTheRuns(restarts, restore.instant())));
+        long firstKnown =
+                state.history().isEmpty() ? state.horizon() : state.history().firstKey();
+        return Stream.concat(
+                        beforeTheFirstEvent(state).flatMap(lost -> lost.outsideTheRuns(restarts, firstKnown)), retained)
                 .toList();
+    }
+
+    /** @param endInstant the one with which this time ends */
+    private Stream<LostTime> outsideTheRuns(Restarts restarts, long endInstant) {
+        List<LostTime> left = lasts() ? List.of(this) : List.of();
         for (Restart restart : restarts.all()) {
-            left = left.stream()
-                    .flatMap(lost -> lost.outsideTheRunBefore(restart))
-                    .toList();
+            if (endInstant < restart.belowInstant()) {
+                left = left.stream()
+                        .flatMap(lost -> lost.outsideTheRunBefore(restart))
+                        .toList();
+            }
         }
-        return left;
+        return left.stream();
     }
 
     /** A table may have been idle for long before its cluster stopped. */

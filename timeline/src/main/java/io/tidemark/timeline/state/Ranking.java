@@ -2,7 +2,6 @@ package io.tidemark.timeline.state;
 
 import io.tidemark.core.Since;
 import io.tidemark.format.schema.Rank;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -21,10 +20,5 @@ public record Ranking(
 
     public Ranking with(TreePMap<Long, MarkerRun> changed) {
         return new Ranking(greatest, changed, peaks);
-    }
-
-    public Stream<String> locations() {
-        return Stream.concat(markers.values().stream(), Stream.ofNullable(peaks).map(Peaks::run))
-                .flatMap(run -> Stream.ofNullable(run.location()));
     }
 }

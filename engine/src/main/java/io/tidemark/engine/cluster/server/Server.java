@@ -453,6 +453,7 @@ public final class Server implements AutoCloseable {
         return new Backup(
                         host.node().scheduler(),
                         host.node().store(),
+                        host.memory(),
                         id -> new BackedUpTable(host, tables, id),
                         place,
                         progress)

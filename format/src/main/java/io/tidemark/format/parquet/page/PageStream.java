@@ -11,11 +11,15 @@ import io.tidemark.format.parquet.footer.ThriftBytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageLocation;
 import org.jspecify.annotations.Nullable;
 
 /** Reads consecutive pages of a chunk, and checks them before anything in them is believed. */
@@ -83,6 +87,44 @@ public final class PageStream implements Pages {
             if (e.code() != ErrorCode.TOO_LARGE) {
                 throw e;
             }
+        } finally {
+            page.release();
+        }
+    }
+
+    /**
+     * As {@link #requireSound}, but it decodes only the pages that need it: those with no checksum, and those of a repeated column,
+     * whose rows no header counts. Returns where the data pages lie, unless the heap has ended the check.
+     */
+    static Optional<List<PageLocation>> requireIntact(StoredFile file, Chunk chunk, Runnable betweenPages) {
+        Window window = new Window(file, chunk.start(), chunk.end(), ByteBuffer.allocate(0));
+        window.readInStepsOf(CHECK_READ_BYTES / 4);
+        Page page = new Page(file.heapRoom());
+        PageStream pages = new PageStream(chunk, window, 0, null, page);
+        List<PageLocation> locations = new ArrayList<>();
+        try {
+            while (pages.hasHeader()) {
+                long firstRow = pages.rowsBefore;
+                PageHeader header = pages.readHeader();
+                ByteBuffer body = pages.readBody(header);
+                if (header.isSetCrc() && chunk.leaf().maxRepetition() == 0) {
+                    pages.addRows(PageDecoder.entries(header));
+                } else {
+                    pages.take(header, body);
+                }
+                if (!header.isSetDictionary_page_header()) {
+                    locations.add(
+                            new PageLocation(pages.pageStart, (int) (window.position() - pages.pageStart), firstRow));
+                }
+                betweenPages.run();
+            }
+            pages.requireEndAt(chunk.rows());
+            return Optional.of(locations);
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.TOO_LARGE) {
+                throw e;
+            }
+            return Optional.empty();
         } finally {
             page.release();
         }

@@ -1,0 +1,64 @@
+package io.tidemark.engine.backup;
+
+import io.tidemark.engine.cleanup.ReleasedFiles;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.store.ObjectInfo;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * One look at a table's lists of replaced files, and their witnesses. A state without them lets an import double rows. An earlier
+ * state with them lets it skip files. So they wait in the backup until their checkpoint is there.
+ */
+record ReleasedLists(Copier copier, TablePaths paths, Mirror mirror) {
+    static ReleasedLists of(Copier copier, TablePaths paths) {
+        return new ReleasedLists(
+                copier,
+                paths,
+                Mirror.of(copier, List.of(paths.released(), ReleasedFiles.witnessFolder(paths)), _ -> true));
+    }
+
+    boolean areStillAll() {
+        return of(copier, paths).mirror.added().equals(mirror.added());
+    }
+
+    /** Returns false if one has been replaced since. */
+    boolean copyToWaitFor(long slot, RunNotes notes) {
+        Copier.Outcome outcome = copier.copy(
+                mirror.added(),
+                (object, bytes) -> {
+                    if (isList(object.location())) {
+                        Soundness.requireSealed(object, bytes);
+                    }
+                },
+                location -> notes.waitingFor(slot, location));
+        if (!outcome.damaged().isEmpty()) {
+            throw outcome.damaged().firstEntry().getValue();
+        }
+        return outcome.sound().size() == mirror.added().size();
+    }
+
+    Stream<String> held() {
+        return Stream.concat(mirror.kept().stream(), mirror.gone().stream());
+    }
+
+    /** A list goes only for its successor, or with its witness, which an operator deletes. Otherwise the cluster has lost it. */
+    Stream<String> givenUp() {
+        Set<String> settled = Stream.concat(
+                        Stream.concat(
+                                        mirror.kept().stream(),
+                                        mirror.added().stream().map(ObjectInfo::location))
+                                .filter(this::isList)
+                                .map(list -> ReleasedFiles.witnessOf(paths, list)),
+                        mirror.gone().stream())
+                .collect(Collectors.toSet());
+        return mirror.gone().stream()
+                .filter(location -> !isList(location) || settled.contains(ReleasedFiles.witnessOf(paths, location)));
+    }
+
+    private boolean isList(String location) {
+        return location.startsWith(paths.released());
+    }
+}
