@@ -162,6 +162,11 @@ public final class ImportPolicy {
             if (address.endpoint() != null) {
                 throw ErrorCode.INVALID.error("Invalid location '" + uri + "': leave out the endpoint");
             }
+            if (address.encryption() != null) {
+                throw ErrorCode.INVALID.error("Invalid location '" + uri + "': leave out sse and kms-key, which only a"
+                        + " store's address takes. A backup is encrypted as the cluster's bucket is, or else by its own"
+                        + " bucket's default.");
+            }
             return Optional.of(address.location());
         }
         Path path = Locations.pathOf(uri);

@@ -104,6 +104,18 @@ class ImportPolicyTest {
         assertFails(ErrorCode.INVALID, uri, () -> policy.check(uri));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"?sse=AES256", "?sse=aws:kms&kms-key=k", "?kms-key=k"})
+    void refusesTheOptionsThatItWouldNotObey(String options) {
+        String uri = "s3://bucket/lake/a" + options;
+        assertFails(ErrorCode.INVALID, "leave out sse", () -> policy.check(uri));
+        assertFails(ErrorCode.INVALID, "leave out sse", () -> policy.checkForBackup(uri));
+        assertFails(
+                ErrorCode.INVALID,
+                "leave out sse",
+                () -> policy.forSources(any -> true).check(uri));
+    }
+
     @Test
     void takesS3KeysLetterForLetter() {
         for (String key : List.of("s3://bucket/lake/depot=?/a?b=c", "s3://bucket/lake/depot=a\\b/c")) {
