@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,91 @@ class BackupTest {
         assertThat(Files.mismatch(rotten, folder.resolve("backup").resolve(restored.relativize(rotten))))
                 .as("where an object that rotted with its size and time unchanged still differs from its backup")
                 .isNegative();
+    }
+
+    @Test
+    void noStepHarmsWhatIsNotTidemarks() throws Exception {
+        Path store = folder.resolve("store");
+        try (Site site = new Site(folder, store)) {
+            site.shell.ok("table create t id:long --key id");
+            site.write("t", 1);
+            site.shell.ok("backup lake/backup");
+            site.shell.ok("table create later id:long");
+            site.write("later", 2);
+        }
+        List<Path> own = Site.objects(store, "");
+        List<Path> foreign = new ArrayList<>();
+        for (String name : "lake tables incoming log catalog nodes places footers probe".split(" ", -1)) {
+            foreign.add(Files.writeString(
+                    Files.createDirectories(store.resolve(name).resolve("events"))
+                            .resolve("a.parquet"),
+                    name));
+        }
+        List<Path> all = Site.objects(store, "");
+        environment.putAll(Map.of("STORE", "store", "TRIAL", "store", "BACKUP", "copy"));
+
+        Files.createDirectory(folder.resolve("copy"));
+        assertThatThrownBy(() -> run(runbookSteps().get(1))).hasMessageContaining("copy is no finished backup");
+        run(runbookSteps().get(0));
+        assertThat(Site.objects(folder.resolve("copy"), ""))
+                .map(copy -> store.resolve(folder.resolve("copy").relativize(copy)))
+                .isEqualTo(own.stream()
+                        .filter(object -> !object.startsWith(store.resolve("probe")))
+                        .toList());
+        environment.put("BACKUP", "lake/backup");
+        assertThatThrownBy(() -> run(runbookSteps().get(2))).hasMessageContaining("store is not empty");
+        assertThat(Site.objects(store, "")).isEqualTo(all);
+
+        run(runbookSteps().get(1));
+
+        assertThat(foreign).allMatch(Files::exists);
+        assertThat(Site.objects(store, ""))
+                .filteredOn(object -> !foreign.contains(object) && !object.startsWith(store.resolve("probe")))
+                .map(object -> folder.resolve("lake/backup").resolve(store.relativize(object)))
+                .isEqualTo(Site.objects(folder.resolve("lake/backup"), ""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log-store", "upload-store"})
+    void aBackupsDescriptorCutsOffNoStore(String further) throws Exception {
+        try (Site site = site("live", List.of("store", further))) {
+            site.shell.ok("table create t id:long");
+            site.write("t", 1);
+            site.shell.ok("backup lake/backup");
+        }
+        Files.delete(folder.resolve("live/store/layout/descriptor"));
+        environment.putAll(Map.of("STORE", "live/store", "BACKUP", "lake/backup"));
+
+        run(stepsOf("runbook.md").get(1));
+
+        assertThatThrownBy(() -> site("live", List.of("store")).close())
+                .hasMessageContainingAll("live/" + further, "Start one node with those");
+        site("live", List.of("store", further)).close();
+        try (Site site = site("live", List.of("store"))) {
+            assertThat(site.ids("scan t")).containsExactly(1L);
+        }
+    }
+
+    @Test
+    void aBackupFillsInForARetiredStoreAndAPurgeFindsAllItsCopies() throws Exception {
+        try (Site site = site("live", List.of("store", "data-store", "upload-store"))) {
+            site.shell.ok("table create t id:long --key id");
+            LongStream.range(0, 3).forEach(id -> site.write("t", id));
+            site.shell.ok("backup lake/backup");
+        }
+        run("rclone purge live/data-store");
+        new Shell(folder, Map.of())
+                .ok("retire-store " + folder.resolve("live/data-store") + " --store " + folder.resolve("live/store"));
+        environment.putAll(Map.of("FROM", "lake/backup", "TO", "live/store"));
+
+        run(stepsOf("runbook.md").get(0));
+
+        try (Site site = site("live", List.of("store"))) {
+            LongStream.range(0, 3).forEach(id -> site.shell.ok("delete t --key " + id));
+            site.shell.ok("compact t --purge");
+            assertThat(site.left("clean t --purge --retain 0s")).isEmpty();
+        }
+        assertThat(Site.objects(folder.resolve("live"), ".parquet")).isEmpty();
     }
 
     @Test
@@ -260,13 +346,16 @@ class BackupTest {
 
     /** To copy a stopped cluster, to restore, and to try a backup. The manual has them the other way round. */
     private static List<String> runbookSteps() throws IOException {
-        String runbook = Files.readString(Path.of("../docs/backup.md"));
-        return Pattern.compile("```sh\n((?:umask \\d+\n)?rclone .*?)```", Pattern.DOTALL)
+        return stepsOf("backup.md").reversed();
+    }
+
+    private static List<String> stepsOf(String page) throws IOException {
+        String runbook = Files.readString(Path.of("../docs", page));
+        return Pattern.compile("```sh\n([^`]*rclone [^`]*)```")
                 .matcher(runbook)
                 .results()
                 .map(block -> block.group(1))
-                .toList()
-                .reversed();
+                .toList();
     }
 
     private void run(String script) throws IOException, InterruptedException {

@@ -43,11 +43,10 @@ class LiveBackupTest {
     @TempDir
     Path folder;
 
-    /** It takes long, so MinIO needs {@code -Dtidemark.everyStore=true}. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void oneTakenUnderIngestABuildCleanupAndAKilledServerRestoresWhole(boolean onMinio) throws IOException {
-        assumeTrue(!onMinio || Boolean.getBoolean("tidemark.everyStore"));
+        assumeTrue(!onMinio || MinioServer.isRequiredOrInstalled());
         try (MinioServer minio = onMinio ? MinioServer.start(folder.resolve("minio")) : null) {
             URI store = onMinio
                     ? minio.createBucket("live")

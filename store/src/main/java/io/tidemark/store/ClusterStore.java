@@ -338,10 +338,26 @@ public final class ClusterStore implements ObjectStore {
 
     @Override
     public void delete(List<String> locations) {
-        locations.stream()
-                .map(Locations::requireDeletable)
-                .collect(Collectors.groupingBy(this::used, LinkedHashMap::new, Collectors.toList()))
-                .forEach(ObjectStore::delete);
+        Map<ObjectStore, List<String>> byStore = new LinkedHashMap<>();
+        for (String location : locations) {
+            Stream.concat(Stream.of(used(Locations.requireDeletable(location))), heirsOf(location))
+                    .distinct()
+                    .forEach(store -> byStore.computeIfAbsent(store, unused -> new ArrayList<>())
+                            .add(location));
+        }
+        byStore.forEach(ObjectStore::delete);
+    }
+
+    /** Once a store is retired, an operator may fill these from a backup, which has the objects of all stores. */
+    private Stream<WatchedStore> heirsOf(String location) {
+        return location.startsWith(TABLES) && holdingTables.stream().anyMatch(WatchedStore::isRetired)
+                ? Stream.concat(
+                        Stream.of(main),
+                        uploads.stream()
+                                .filter(WatchedStore::isRetired)
+                                .limit(1)
+                                .map(retired -> inUse(uploads).get(0)))
+                : Stream.empty();
     }
 
     @Override
@@ -404,7 +420,9 @@ public final class ClusterStore implements ObjectStore {
         if (tableEnd < 0 || tableEnd == folder.length() - 1) {
             return folder.isEmpty() ? members : holdingTables;
         }
-        return sharing(folder);
+        return Stream.concat(sharing(folder).stream(), heirsOf(folder))
+                .distinct()
+                .toList();
     }
 
     private List<WatchedStore> sharing(String location) {

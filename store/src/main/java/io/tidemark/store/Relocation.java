@@ -22,13 +22,17 @@ record Relocation(StoreConfig wanted, Function<URI, ObjectStore> stores, Schedul
 
     /** Returns once the descriptor may be written. Throws {@code invalid} if the recorded layout stands. */
     void carryOut(StoreConfig recorded) {
-        if ((recorded.log() == null) != (wanted.log() == null)
-                || recorded.data().size() != wanted.data().size()
-                || recorded.uploads().size() != wanted.uploads().size()) {
-            throw refuse(recorded, "Give only the main store's address.");
-        }
         Homes homes = new Homes(place(wanted.main()));
         StoreConfig last = homes.layout().orElse(recorded);
+        if ((last.log() == null) != (wanted.log() == null)
+                || last.data().size() != wanted.data().size()
+                || last.uploads().size() != wanted.uploads().size()) {
+            throw refuse(
+                    last,
+                    last.hasSameStoresAs(recorded)
+                            ? "Give only the main store's address."
+                            : "Start one node with those.");
+        }
         if (last.addresses().equals(wanted.addresses())) {
             // The move was cut short, or the descriptor was put back from an earlier backup.
             LayoutDescriptor.checkLayout(wanted, stores);

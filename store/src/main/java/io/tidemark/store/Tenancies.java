@@ -62,12 +62,13 @@ final class Tenancies {
      */
     void acquire(Predicate<URI> seen) {
         enforced = true;
+        StorePlace main = new StorePlace(config.main(), stores.apply(config.main()), scheduler);
+        Homes homes = new Homes(main);
+        // Also with no further store, since a backup's descriptor names none.
+        homes.requireLayout(config);
         if (byAddress.isEmpty()) {
             return;
         }
-        StorePlace main = new StorePlace(config.main(), stores.apply(config.main()), scheduler);
-        Homes homes = new Homes(main);
-        homes.requireLayout(config);
         Map<URI, CompletableFuture<?>> attempts = startAttempts();
         scheduler.awaitDone(
                 CompletableFuture.allOf(attempts.values().toArray(CompletableFuture<?>[]::new)),
