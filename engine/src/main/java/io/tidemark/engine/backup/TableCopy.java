@@ -3,6 +3,7 @@ package io.tidemark.engine.backup;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.cleanup.TableFolder;
 import io.tidemark.engine.job.NamedObject;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
@@ -143,7 +144,7 @@ final class TableCopy {
                         dropped ? released.held() : released.givenUp(),
                         before.keySet().stream()
                                 .filter(location -> (!wanted.contains(location) || unsound.contains(location))
-                                        && !location.startsWith(paths.released())
+                                        && !TableFolder.of(paths, location).isBackedUpWhole()
                                         && (outside == null || !outside.list().endsWith(location)))));
         held = new Held(
                 head.state(),

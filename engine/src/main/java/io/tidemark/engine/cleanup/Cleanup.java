@@ -7,6 +7,7 @@ import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.index.RunUpkeep;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.lookup.MapNames;
 import io.tidemark.engine.plan.PlanObjects;
@@ -16,7 +17,10 @@ import io.tidemark.format.tail.PartKeys;
 import io.tidemark.store.OldVersion;
 import io.tidemark.store.Reserve;
 import io.tidemark.timeline.change.Cleaned;
+import io.tidemark.timeline.change.PeaksNoted;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Peaks;
+import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Stamp;
 import io.tidemark.timeline.state.TableState;
@@ -85,6 +89,7 @@ public final class Cleanup {
         expire(retention, furthestHorizon, effort);
         indexes.purgeRuns(effort);
         new HeldKeys(term).move(effort);
+        endPeaks(effort);
         List<String> scratch = builds.release(effort);
         List<String> incoming = voidAbandoned(retention, effort);
         term.lifetime().attempt("Archiving receipts", () -> new ReceiptArchiver(term).archiveIfDue(effort.patience()));
@@ -111,6 +116,20 @@ public final class Cleanup {
                 state.instant(),
                 Stream.concat(incoming.stream().filter(garbageAmong(state, incoming)), scratch.stream())
                         .toList());
+    }
+
+    /** They have the digests of keys that may have been deleted since, and only spare a new sequencer some lookups. */
+    private void endPeaks(Effort effort) {
+        TableState state = term.state();
+        long keptMillis = state.header().retention().eraseSeconds() * 1000 / 4;
+        if (state.tail().ranks().peaks() instanceof Peaks peaks
+                && (effort == Effort.PURGE
+                        || peaks.run().timeMillis() + keptMillis
+                                <= term.scheduler().nowMillis())) {
+            try (Job job = Job.pinned(term, Pin.Kind.CLEAN, effort.patience())) {
+                job.await(job.record(new PeaksNoted(job.pin(), null)));
+            }
+        }
     }
 
     private Predicate<String> garbageAmong(TableState state, List<String> listed) {

@@ -69,25 +69,26 @@ public final class Garbage {
 
     /** Age plays no part: an object goes only once a record has made its commit impossible. */
     boolean cannotBeAdded(String location) {
-        if (location.startsWith(paths.incoming())) {
-            return !state.ledger().canStillCommit(location);
-        }
-        if (location.startsWith(paths.iceberg())) {
+        return switch (TableFolder.of(paths, location)) {
+            case UPLOADS ->
+                paths.uploadOf(location)
+                        .filter(upload -> !ledger.canStillCommit(upload))
+                        .isPresent();
+            case WORK -> {
+                OptionalLong pin = paths.pinOf(location);
+                yield pin.isPresent() && pin.getAsLong() <= state.instant() && !state.pinned(pin.getAsLong());
+            }
+            case INCOMING -> !state.ledger().canStillCommit(location);
             // Snapshots never go back in time, so no later one uses an earlier hour's folder.
-            return !state.snapshots().isEmpty()
-                    && location.compareTo(paths.iceberg(
-                                    state.snapshots().firstEntry().getValue().timeMillis()))
-                            < 0;
-        }
-        if (location.startsWith(paths.plans())) {
-            return PlanObjects.outdated(state, location);
-        }
-        OptionalLong pin = paths.pinOf(location);
-        if (pin.isPresent()) {
-            return pin.getAsLong() <= state.instant() && !state.pinned(pin.getAsLong());
-        }
-        return paths.uploadOf(location)
-                .filter(upload -> !ledger.canStillCommit(upload))
-                .isPresent();
+            case ICEBERG ->
+                !state.snapshots().isEmpty()
+                        && location.compareTo(paths.iceberg(state.snapshots()
+                                        .firstEntry()
+                                        .getValue()
+                                        .timeMillis()))
+                                < 0;
+            case PLANS -> PlanObjects.outdated(state, location);
+            case MAPS, AGES, RELEASED, UNKNOWN -> false;
+        };
     }
 }

@@ -150,6 +150,7 @@ public record Unerased(NodeContext node, TableState state) {
                 this::pathValues,
                 this::reasonsOfIndexes,
                 this::staged,
+                this::peaks,
                 this::log,
                 this::imported));
     }
@@ -317,33 +318,33 @@ public record Unerased(NodeContext node, TableState state) {
 
     private Optional<Holder> judge(String location, Garbage garbage) {
         TablePaths paths = state.paths();
-        if (location.startsWith(paths.ages()) || MapNames.isOfARetainedFile(state, location)) {
-            return Optional.empty();
-        }
-        if (location.startsWith(paths.plans())) {
-            return Optional.of(holder(
-                            location,
-                            Reason.RETAINED,
-                            0,
-                            "a query of another instant left it: run `tidemark clean --retain 0s --purge`"))
-                    .filter(_ -> PlanObjects.outdated(state, location)
-                            || PlanObjects.predatesACommit(state, location)
-                            || PlanObjects.isAhead(state, location));
-        }
-        if (location.startsWith(paths.released())) {
-            return Optional.of(pathValuesIn(location))
-                    .filter(_ -> new ReleasedFiles(node, paths).outlastsAPath(location));
-        }
-        if (location.startsWith(paths.iceberg())) {
+        return switch (TableFolder.of(paths, location)) {
+            case AGES -> Optional.empty();
+            case MAPS -> MapNames.isOfARetainedFile(state, location) ? Optional.empty() : unreferenced(location, true);
+            case PLANS ->
+                Optional.of(holder(
+                                location,
+                                Reason.RETAINED,
+                                0,
+                                "a query of another instant left it: run `tidemark clean --retain 0s --purge`"))
+                        .filter(_ -> PlanObjects.outdated(state, location)
+                                || PlanObjects.predatesACommit(state, location)
+                                || PlanObjects.isAhead(state, location));
+            case RELEASED ->
+                Optional.of(pathValuesIn(location)).filter(_ -> new ReleasedFiles(node, paths).outlastsAPath(location));
             // Metadata has no values but those in paths.
-            return Optional.of(pathValuesIn(location))
-                    .filter(_ -> garbage.cannotBeAdded(location)
-                            && new ReleasedFiles(node, paths).mayHaveHadPathValues(state));
-        }
-        boolean cleaned = location.startsWith(paths.incoming())
-                || location.startsWith(paths.maps())
-                || paths.pinOf(location).isPresent()
-                || paths.uploadOf(location).isPresent();
+            case ICEBERG ->
+                Optional.of(pathValuesIn(location))
+                        .filter(_ -> garbage.cannotBeAdded(location)
+                                && new ReleasedFiles(node, paths).mayHaveHadPathValues(state));
+            case INCOMING -> unreferenced(location, true);
+            case WORK -> unreferenced(location, paths.pinOf(location).isPresent());
+            case UPLOADS -> unreferenced(location, paths.uploadOf(location).isPresent());
+            case UNKNOWN -> unreferenced(location, false);
+        };
+    }
+
+    private Optional<Holder> unreferenced(String location, boolean cleaned) {
         return Optional.of(holder(
                 location,
                 Reason.UNREFERENCED,
@@ -395,6 +396,15 @@ public record Unerased(NodeContext node, TableState state) {
 
     private Holder pathValuesIn(String location) {
         return holder(location, Reason.PATH_VALUES, 0, "it has the path of an expired file: " + PURGE);
+    }
+
+    private Stream<Holder> peaks() {
+        return Stream.ofNullable(state.tail().ranks().peaks())
+                .map(_ -> holder(
+                        TableLog.folderOf(state.id()),
+                        Reason.LOG,
+                        0,
+                        "it has the digests of keys whose latest_by values were the highest: " + PURGE));
     }
 
     private Stream<Holder> log() {

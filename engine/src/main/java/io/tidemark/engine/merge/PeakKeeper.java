@@ -118,6 +118,10 @@ public final class PeakKeeper {
         if (written <= term.settings().receiptsPerRun() / RECEIPTS_PER_KEY_WORTH_A_LOOK) {
             return;
         }
+        if (term.state().tail().ranks().peaks() == null) {
+            // Erasure may have ended those that this term began with.
+            history.recent().withholdBounds();
+        }
         long instant = history.absorbed().instant;
         List<Marker> highest = new ArrayList<>();
         long floor = history.recent().highest((int) Math.min(MOST_PEAKS, Math.ceilDiv(written, 2)), highest);

@@ -34,6 +34,9 @@ final class RecentRanks implements AutoCloseable {
 
     private boolean hasForgotten;
 
+    /** An entry that is only a bound may be that of an erased key, which must not be stored again. */
+    private boolean withholdsBounds;
+
     private long highestNoted = Rank.LEAST;
 
     /** Keeps the compiler from dropping the reads of {@link #fetchAhead}. */
@@ -133,11 +136,15 @@ final class RecentRanks implements AutoCloseable {
         long[] ranks = shard.filledSlots().mapToLong(shard::rank).sorted().toArray();
         long floor = Math.max(
                 Math.max(unseen, shard.floor), ranks.length > count ? ranks[ranks.length - count - 1] : Rank.LEAST);
+        long bound = shard.filledSlots()
+                .filter(slot -> withholdsBounds && !shard.exact.get(slot))
+                .mapToLong(shard::rank)
+                .reduce(floor, Math::max);
         shard.filledSlots()
-                .filter(slot -> shard.rank(slot) > floor)
+                .filter(slot -> shard.rank(slot) > bound)
                 .mapToObj(shard::entry)
                 .forEach(found::add);
-        return floor;
+        return bound;
     }
 
     /** Takes the ranks that a commit has left for those of these keys that it wrote. */
@@ -156,7 +163,13 @@ final class RecentRanks implements AutoCloseable {
 
     /** Any row may have been deleted, so its rank is only a bound from now on. */
     synchronized void doubt() {
+        withholdBounds();
         Arrays.stream(shards).filter(Objects::nonNull).forEach(shard -> shard.exact.clear());
+    }
+
+    /** From now on {@link #highest} lists only the keys of rows that it knows to be live. */
+    synchronized void withholdBounds() {
+        withholdsBounds = true;
     }
 
     synchronized void forget(long greatest) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.DropIndex;
 import io.tidemark.engine.command.Repair;
@@ -106,6 +107,23 @@ class MergedWritesTest {
 
             assertThat(story.cluster.oracle().model().rowsAt(story.state().instant()))
                     .containsExactly(List.of(0, 9L, "new"), List.of(611, 4L, "late"));
+        });
+    }
+
+    @Test
+    void aPurgeEndsThePeaks() {
+        Settings settings = Settings.DEFAULT.with(Map.of("receipts_per_run", "64", "upkeep_millis", "20000"));
+        Story.tell(1, RANKED, Retention.DEFAULT, settings, story -> {
+            story.write(row(-1, 9999L, "ahead", null));
+            for (int id = 0; story.state().tail().ranks().peaks() == null; id++) {
+                story.write(row(id, (long) id, "on time", null));
+                story.client.process().sleep(Duration.ofSeconds(1));
+            }
+            story.delete(-1);
+
+            story.client.execute(new Clean(0L, true));
+
+            assertThat(story.state().tail().ranks().peaks()).isNull();
         });
     }
 
