@@ -41,6 +41,9 @@ class ArchitectureTest {
                     + "|java\\.util\\.(Random|UUID\\.randomUUID|concurrent\\.(ThreadLocalRandom|Executors|Semaphore|CountDownLatch)).*"
                     + "|.*\\.parallel(Stream)?\\(.*|java\\.util\\.concurrent\\.CompletableFuture\\.(join|get|supplyAsync|runAsync)\\(.*");
 
+    private static final Pattern WITHOUT_AN_ALLOWANCE = Pattern.compile(
+            ".*\\.(Allowance\\.CLAIMED|Query\\$Memory\\.UNCOUNTED|KeyBuffer\\.(<init>|keepingSignedZeros)\\(\\))");
+
     @ParameterizedTest
     @CsvSource({
         "core, core",
@@ -171,6 +174,40 @@ class ArchitectureTest {
                                 .map(call -> call.getTargetOwner())
                                 .anyMatch(made -> !made.isAnonymousClass() && made.isAssignableTo(type.getName()))))
                 .isEmpty();
+    }
+
+    @Test
+    void noWorkGuessesItsRoomFromTheFreeHeap() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(
+                        "io.tidemark.core..",
+                        "io.tidemark.store..",
+                        "io.tidemark.format..",
+                        "io.tidemark.timeline..",
+                        "io.tidemark.engine..",
+                        "io.tidemark.iceberg..",
+                        "io.tidemark.delta..",
+                        "io.tidemark.node.api..",
+                        "io.tidemark.node.http..")
+                .should()
+                .callMethod(Runtime.class, "freeMemory")
+                .orShould()
+                .callMethod(System.class, "gc")
+                .check(CLASSES);
+    }
+
+    /** These rely on their callers' claims, or on small inputs. The list may only shrink: new code passes an allowance. */
+    @Test
+    void fewClassesDoWithoutAnAllowance() {
+        assertThat(productClassesWith(type -> type.getAccessesFromSelf().stream()
+                        .anyMatch(access -> WITHOUT_AN_ALLOWANCE
+                                .matcher(access.getTarget().getFullName())
+                                .matches())))
+                .isSubsetOf("""
+Allowance CoveredRows CoveringKeys DeleteLogReader EntryShape FileEntries FindMatches
+FirstMatches IndexTerms KeyBatchBuilder KeyBuffer KeyEncoder KeyPart LegacyTimes MultipliedEntries
+PackedValues PageStream Query RowFetcher SidecarBuilder UnreadableValues""".split("\\s+"));
     }
 
     @Test

@@ -7,29 +7,15 @@ public interface Allowance {
     /** For work whose memory its caller has claimed. */
     Allowance CLAIMED = bytes -> {};
 
-    /** Throws {@code too_large} if this much more can never be had, and {@code unavailable} if it cannot be had now. */
+    /**
+     * May wait for its turn. Throws {@code too_large} if this much more can never be had, and {@code unavailable} if it cannot be
+     * had now.
+     */
     void take(long bytes);
 
     /** Takes the bytes that {@code allocation} is about to use. */
     default <T> T spend(long bytes, Supplier<T> allocation) {
         take(bytes);
         return allocation.get();
-    }
-
-    /** Asks the other allowance first, since only that can tell what will never fit. */
-    default Allowance after(Allowance other) {
-        Allowance second = this;
-        return new Allowance() {
-            @Override
-            public void take(long bytes) {
-                other.take(bytes);
-                second.take(bytes);
-            }
-
-            @Override
-            public <T> T spend(long bytes, Supplier<T> allocation) {
-                return other.spend(bytes, () -> second.spend(bytes, allocation));
-            }
-        };
     }
 }

@@ -4,12 +4,13 @@ import com.github.benmanes.caffeine.cache.Cache;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one count of what a process's work holds of each {@link HeapAccount}. Caches shrink as that grows. It never waits: what
- * to do about a refusal is up to a {@link HeapGate}, a {@link ReadRoom} or a request. Small work claims nothing, and so shares no lock.
+ * The one count of what a process's work holds of each {@link HeapAccount}. Caches shrink as that grows. Work that does not
+ * fit waits in the {@link HeapQueue}, or makes do with less. Small work claims nothing, and so shares no lock.
  */
 public final class Heap {
     public static final Heap OF_PROCESS = new Heap(Runtime.getRuntime().maxMemory());
@@ -25,6 +26,7 @@ public final class Heap {
     /** With their budgets. It is its own lock, so that claims go on while a cache evicts. */
     private final Map<Cache<?, ?>, Long> caches = new WeakHashMap<>();
 
+    private final HeapQueue queue = new HeapQueue(this);
     private volatile int freeStepsOfCaches = STEPS;
     private long setAside;
 
@@ -38,6 +40,18 @@ public final class Heap {
 
     public synchronized long heldOf(HeapAccount account) {
         return held[account.ordinal()];
+    }
+
+    /** The least that it or any account above it has free. */
+    public synchronized long freeOf(@Nullable HeapAccount account) {
+        return account == null
+                ? Long.MAX_VALUE
+                : Math.min(sizeOf(account) - held[account.ordinal()], freeOf(account.parent));
+    }
+
+    /** How many claims are waiting for room. */
+    public synchronized int waiting() {
+        return queue.length();
     }
 
     /** It holds nothing at first. */
@@ -63,16 +77,15 @@ public final class Heap {
         }
     }
 
-    /** Returns false if they were empty already. */
-    boolean emptyCaches() {
-        List<Cache<?, ?>> filled;
-        synchronized (caches) {
-            filled = caches.keySet().stream()
-                    .filter(cache -> cache.estimatedSize() > 0)
-                    .toList();
+    /** Every change of the count or the queue passes here. Caches have shrunk before anyone hears of a grant. */
+    void change(Runnable change) {
+        List<CompletableFuture<Boolean>> admitted;
+        synchronized (this) {
+            change.run();
+            admitted = queue.admit();
         }
-        filled.forEach(Cache::invalidateAll);
-        return !filled.isEmpty();
+        fitCaches();
+        admitted.forEach(granted -> granted.complete(true));
     }
 
     private void fitCaches() {
@@ -106,16 +119,14 @@ public final class Heap {
         return Math.min(budget, (long) ((double) Math.max(budget, bytes / 2) * freeSteps / STEPS));
     }
 
-    private long freeOf(@Nullable HeapAccount account) {
-        return account == null
-                ? Long.MAX_VALUE
-                : Math.min(sizeOf(account) - held[account.ordinal()], freeOf(account.parent));
-    }
-
     /** What one piece of work holds of one account. Not safe to share. */
     public final class Claim implements AutoCloseable {
-        private final HeapAccount account;
-        private long claimed;
+        final HeapAccount account;
+
+        /** Its age in the queue. */
+        long arrival;
+
+        private volatile long claimed;
 
         private Claim(HeapAccount account) {
             this.account = account;
@@ -148,16 +159,16 @@ public final class Heap {
 
         /** Leaves the other with nothing. */
         public Claim takeOver(Claim other) {
-            synchronized (Heap.this) {
+            Heap.this.change(() -> {
                 add(other.claimed);
                 other.add(-other.claimed);
-            }
+            });
             return this;
         }
 
-        /** As {@link #raiseTo}, but the only holder of an account may have more than its size. */
-        boolean takeTurn(long wanted) {
-            return change(() -> wanted <= freeOf(hasRivals() ? account : account.parent) ? wanted : 0) == wanted;
+        /** It is raised as soon as the rule allows, which may be at once. */
+        public HeapQueue.Place queueFor(long wanted, HeapQueue.Rule rule) {
+            return queue.join(this, wanted, rule);
         }
 
         boolean hasRivals() {
@@ -170,18 +181,16 @@ public final class Heap {
         }
 
         private long change(LongSupplier decision) {
-            synchronized (Heap.this) {
-                add(decision.getAsLong() - claimed);
-            }
-            fitCaches();
+            Heap.this.change(() -> add(decision.getAsLong() - claimed));
             return claimed;
         }
 
-        private void add(long more) {
-            claimed += more;
+        void add(long more) {
+            claimed = bytes() + more;
             for (HeapAccount above = account; above != null; above = above.parent) {
                 held[above.ordinal()] += more;
             }
+            queue.noteChange(this);
         }
     }
 }

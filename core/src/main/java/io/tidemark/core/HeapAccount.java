@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * add up to more than their parent, so that each can be large while the others are idle.
  *
  * <p>So that no wait goes in a circle, work takes its {@linkplain HeapGate turns} in this order: {@link #SOURCE_CHANGES},
- * {@link #CHECKED_FOOTERS}, {@link #MERGED_WRITES}, {@link #BULK}, {@link #TAIL_HITS}, {@link #DECODED_FOOTERS}.
+ * {@link #MERGED_WRITES}, {@link #CHECKED_FOOTERS}, {@link #BULK}, {@link #TAIL_HITS}, {@link #FILE_READERS},
+ * {@link #DECODED_FOOTERS}.
  */
 public enum HeapAccount {
     ALL(null, 16),
@@ -30,6 +31,8 @@ public enum HeapAccount {
     BULK(ALL, 2),
     /** The keys of whole files, while they are sought in a tail. */
     TAIL_HITS(ALL, 3),
+    /** What readers of files have decoded, if they cannot start again with less. */
+    FILE_READERS(ALL, 4),
     /** Footers whose work waits for nothing but their bytes. */
     DECODED_FOOTERS(ALL, 1),
 
@@ -62,6 +65,8 @@ public enum HeapAccount {
     LARGE_READS(READS, 2),
     /** What a read's body or answer is known to take beyond its estimate. */
     HUGE_READS(READS, 4),
+    /** The keys that queries make of values, to test rows and to order them. */
+    QUERY_KEYS(READS, 2),
     /** Plans of many files or rows. */
     PLANS(READS, 2),
     /** The pages and rows that scans and lookups have decoded. */

@@ -3,14 +3,14 @@ package io.tidemark.core;
 import java.time.Duration;
 import java.util.function.Supplier;
 
-/** Lets large pieces of work whose need is known take turns in an account of the {@link Heap}. */
+/** Lets large pieces of work wait in the {@link HeapQueue}. */
 public final class HeapGate {
     public static final long CAPACITY = Heap.OF_PROCESS.sizeOf(HeapAccount.BULK);
 
     private static final long FREE_BYTES = 4 << 20;
-    private static final Duration PAUSE = Duration.ofMillis(10);
-    private static final long MOST_PAUSES_FOR_OTHER_ACCOUNTS =
-            Duration.ofSeconds(30).dividedBy(PAUSE);
+
+    /** For a queue that stands still. Whoever holds the memory may be waiting for this very work. */
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private HeapGate() {}
 
@@ -19,29 +19,33 @@ public final class HeapGate {
         if (bytes <= FREE_BYTES) {
             return work.get();
         }
-        HeapRoom room = new HeapRoom(user);
-        room.refuseIfItCanNeverFit(bytes);
-        return during(scheduler, scheduler.heap().claim(HeapAccount.BULK), bytes, () -> {
-            room.take(bytes);
-            return work.get();
-        });
+        new HeapLimit(user).check(bytes);
+        return during(scheduler, scheduler.heap().claim(HeapAccount.BULK), bytes, work);
     }
 
     /**
      * Work that needs more than the account has runs alone. It waits for the account's other holders as long as they take, so
-     * work that has a turn must not ask for another there. The holders of other accounts may be waiting for this work, so it
-     * waits for those only a while, and then throws {@code unavailable}.
+     * work that has a turn must not ask for another there. It waits for those of other accounts only a while, and then throws
+     * {@code unavailable}.
      */
     public static <T> T during(Scheduler scheduler, Heap.Claim claim, long bytes, Supplier<T> work) {
         try (claim) {
-            long pauses = 0;
-            while (!claim.takeTurn(bytes)) {
-                if (!claim.hasRivals() && ++pauses > MOST_PAUSES_FOR_OTHER_ACCOUNTS) {
+            raise(scheduler, claim, bytes, HeapQueue.Rule.TURN);
+            return work.get();
+        }
+    }
+
+    static void raise(Scheduler scheduler, Heap.Claim claim, long bytes, HeapQueue.Rule rule) {
+        try (HeapQueue.Place place = claim.queueFor(bytes, rule)) {
+            boolean hadRivals = rule == HeapQueue.Rule.TURN && claim.hasRivals();
+            for (long moves = 0; !place.granted().isDone() && !scheduler.awaitDone(place.granted(), PATIENCE); ) {
+                boolean hasRivals = rule == HeapQueue.Rule.TURN && claim.hasRivals();
+                if (place.moves() == moves && !hadRivals && !hasRivals) {
                     throw NoRoomException.forNow("other work holds its memory");
                 }
-                scheduler.sleep(PAUSE);
+                moves = place.moves();
+                hadRivals = hasRivals;
             }
-            return work.get();
         }
     }
 }

@@ -3,13 +3,14 @@ package io.tidemark.core;
 import java.lang.ref.Cleaner;
 import java.lang.ref.WeakReference;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one read holds of {@link HeapAccount#PAGES}, or a part of that, such as one file's pages. Closing it gives back its parts
- * too. It never waits, since those who waited while they held some could wait for each other: a refusal is a
- * {@link NoRoomException}. Safe to share.
+ * What one piece of work holds of the heap, or a part of that, such as one file's pages. It is charged as the work grows, and
+ * closing it gives back its parts too. A read that can start again with less never waits: its refusal is a {@link NoRoomException}.
+ * Other work is {@linkplain #patientIn patient}. Safe to share.
  */
 public final class ReadRoom implements Allowance, AutoCloseable {
     /** Claims are rounded down to this. So most point lookups have none, and a long read seldom changes its own. */
@@ -24,10 +25,11 @@ public final class ReadRoom implements Allowance, AutoCloseable {
     private enum Need {
         EAGER,
         FRUGAL,
+        PATIENT,
         MET
     }
 
-    private final @Nullable Tally tally;
+    private final Tally tally;
     private final ReadRoom whole;
     private final @Nullable ReadRoom parent;
     private final long mostOwn;
@@ -38,7 +40,7 @@ public final class ReadRoom implements Allowance, AutoCloseable {
     private long withParts;
     private boolean closed;
 
-    private ReadRoom(@Nullable Tally tally) {
+    private ReadRoom(Tally tally) {
         this.tally = tally;
         this.whole = this;
         this.parent = null;
@@ -69,14 +71,19 @@ public final class ReadRoom implements Allowance, AutoCloseable {
         return room;
     }
 
-    /** For work that cannot start again with less. It needs no closing. */
-    public static ReadRoom uncounted() {
-        return new ReadRoom(null);
+    /** For work that cannot start again with less. It waits for its {@linkplain HeapQueue.Rule#GROWTH turn to grow}. */
+    public static ReadRoom patientIn(Scheduler scheduler, HeapAccount account) {
+        return new ReadRoom(new Tally(scheduler.heap(), account, Need.PATIENT, scheduler));
+    }
+
+    /** The same for a reader of files. */
+    public static ReadRoom ofReader(Scheduler scheduler) {
+        return patientIn(scheduler, HeapAccount.FILE_READERS);
     }
 
     /** Whether memory is short, so that nothing should be read ahead. */
     public boolean frugal() {
-        return tally != null && tally.need != Need.EAGER;
+        return tally.need == Need.FRUGAL || tally.need == Need.MET;
     }
 
     /** @param action runs on the thread of a read that found no room, and must not wait */
@@ -106,16 +113,40 @@ public final class ReadRoom implements Allowance, AutoCloseable {
 
     @Override
     public void take(long bytes) {
+        for (long needed = tryToTake(bytes); needed > 0; needed = tryToTake(bytes)) {
+            tally.await(needed);
+        }
+    }
+
+    /** For work that can do without. */
+    public boolean takeIfFree(long bytes) {
+        try {
+            return tryToTake(bytes) == 0;
+        } catch (NoRoomException refusal) {
+            return false;
+        }
+    }
+
+    /** Returns 0, or else the claim that it must first wait for. */
+    private long tryToTake(long bytes) {
         synchronized (whole) {
             if (ended()) {
+                // It may have been closed during a wait.
+                tally.hold(whole.withParts, true, whole);
+
                 throw ErrorCode.UNAVAILABLE.error("The read has ended");
             }
             if (bytes > mostOwn - own) {
                 throw new NoRoomException(
                         ErrorCode.TOO_LARGE, "Cannot hold over " + (mostOwn >> 20) + " MiB of rows in one batch");
             }
+            long wanted = inSteps(whole.withParts + bytes);
+            if (tally.need == Need.PATIENT && wanted > tally.claim.bytes()) {
+                return wanted;
+            }
             add(bytes);
             own += bytes;
+            return 0;
         }
     }
 
@@ -146,12 +177,14 @@ public final class ReadRoom implements Allowance, AutoCloseable {
     }
 
     private void add(long bytes) {
-        if (tally != null) {
-            tally.hold(whole.withParts + bytes, whole);
-        }
+        tally.hold(whole.withParts + bytes, bytes < 0, whole);
         for (ReadRoom room = this; room != null; room = room.parent) {
             room.withParts += bytes;
         }
+    }
+
+    private static long inSteps(long bytes) {
+        return bytes / STEP_BYTES * STEP_BYTES;
     }
 
     /** A whole room's claim. If the room is dropped without being closed, the collector gives that back. */
@@ -159,30 +192,45 @@ public final class ReadRoom implements Allowance, AutoCloseable {
         private final Heap.Claim claim;
         private final long sixteenth;
         private final Need need;
+        private final @Nullable Scheduler scheduler;
         private boolean watched;
 
         Tally(Heap heap, Need need) {
-            this.claim = heap.claim(HeapAccount.PAGES);
+            this(heap, HeapAccount.PAGES, need, null);
+        }
+
+        Tally(Heap heap, HeapAccount account, Need need, @Nullable Scheduler scheduler) {
+            this.claim = heap.claim(account);
+            this.scheduler = scheduler;
             this.sixteenth = heap.sizeOf(HeapAccount.ALL) / 16;
             this.need = need;
         }
 
-        synchronized void hold(long bytes, ReadRoom room) {
+        void await(long bytes) {
+            HeapGate.raise(Objects.requireNonNull(scheduler), claim, bytes, HeapQueue.Rule.GROWTH);
+        }
+
+        synchronized void hold(long bytes, boolean gives, ReadRoom room) {
             long before = claim.bytes();
-            long wanted = bytes / STEP_BYTES * STEP_BYTES;
+            long wanted = inSteps(bytes);
             // Large reads leave some for small ones, and eager reads for frugal ones.
             long leaving = (bytes > SMALL_BYTES ? sixteenth : 0) + (need == Need.EAGER ? 2 * sixteenth : 0);
-            if (wanted <= before || need == Need.MET) {
+            if (need == Need.PATIENT) {
+                // What another thread has waited for must not be lost to a small charge that comes between.
+                if (gives) {
+                    set(wanted);
+                }
+            } else if (wanted <= before || need == Need.MET) {
                 set(wanted);
             } else if (!claim.raiseTo(wanted, leaving)) {
                 throw NoRoomException.forNow("other reads hold its memory");
             }
-            if (before == 0 && wanted > 0) {
+            if (before == 0 && wanted > 0 && need != Need.PATIENT) {
                 HOLDERS.put(this, new WeakReference<>(room));
-                if (!watched) {
-                    watched = true;
-                    CLEANER.register(room, () -> set(0));
-                }
+            }
+            if (wanted > 0 && !watched) {
+                watched = true;
+                CLEANER.register(room, () -> set(0));
             }
         }
 

@@ -87,7 +87,9 @@ class HeapTest {
     @Test
     void aTurnLargerThanItsAccountRunsAloneAndCountsInFull() {
         long held = HeapGate.during(clock, heap.claim(HeapAccount.BULK), 100 * MIB, () -> {
-            assertThat(heap.claim(HeapAccount.BULK).takeTurn(1)).isFalse();
+            try (HeapQueue.Place next = heap.claim(HeapAccount.BULK).queueFor(1, HeapQueue.Rule.TURN)) {
+                assertThat(next.granted()).isNotDone();
+            }
             return heap.heldOf(HeapAccount.ALL);
         });
 

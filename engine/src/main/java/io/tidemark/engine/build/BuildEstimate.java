@@ -54,13 +54,15 @@ public record BuildEstimate(long rows, long bytes, double seconds, long requests
                 .lastEntry()
                 .getValue()
                 .spec();
-        return HeapGate.during(node.scheduler(), Math.min(HEAP_BYTES, HeapGate.CAPACITY), "an estimate", () -> {
+        long heapBytes = Math.min(HEAP_BYTES, HeapGate.CAPACITY);
+        return HeapGate.during(node.scheduler(), heapBytes, "an estimate", () -> {
             FileSet.Totals files = table.files().stored();
             RunSample sample = new RunSample(index);
             List<Place> places = placesIn(table);
             long ranges = 0;
             for (int number = 0; number < places.size(); number++) {
-                ranges += read(node, index, places.get(number), number, sample);
+                ranges +=
+                        read(node, index, places.get(number), number, sample, heapBytes * (number + 1) / places.size());
             }
             double scale = (double) files.rows() / Math.max(1, sample.rows());
             long bytes = sample.bytesFor(files.rows());
@@ -105,13 +107,14 @@ public record BuildEstimate(long rows, long bytes, double seconds, long requests
         return places;
     }
 
-    /** Returns how many requests the file's columns take. */
-    private static int read(Storage node, IndexSpec index, Place place, int number, RunSample sample) {
+    /** Returns how many requests the file's columns take. The sample stops growing at {@code mostHeapBytes}. */
+    private static int read(
+            Storage node, IndexSpec index, Place place, int number, RunSample sample, long mostHeapBytes) {
         KeyScan scan = index.entries(node.parquet().open(place.file.source()));
         int ranges = scan.storedRanges().size();
         long most = sample.keyBytes() + MOST_KEY_BYTES_PER_PLACE;
         scan.run(place.row, (int) Math.min((long) place.row + ROWS_PER_PLACE, place.file.rows()), keys -> {
-            if (sample.keyBytes() < most) {
+            if (sample.keyBytes() < most && sample.memoryBytes() < mostHeapBytes) {
                 sample.add(number, keys);
             }
         });

@@ -10,6 +10,7 @@ import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.OfferedPart;
+import io.tidemark.format.part.PartToken;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.health.RetiredStores;
 import io.tidemark.timeline.change.CommitRejected;
@@ -49,6 +50,11 @@ public record Commit(
     private static final int MOST_LARGE_FILES = 64;
 
     private static final int MOST_FILES_READ_UNJUDGED = 16;
+
+    /** A commit of many keys may wait its turn behind others, and a repeat would only lengthen that queue. */
+    private static final Duration WAIT_FOR_MEMORY = Duration.ofSeconds(60);
+
+    private static final long SIDECAR_BYTES_OF_MANY_KEYS = 256 << 10;
 
     private static final long MOST_UPSERTED_ROWS = 50_000_000;
 
@@ -136,12 +142,16 @@ public record Commit(
         if (admitted.isEmpty()) {
             return CommitCopies.TURNED_AWAY;
         }
-        try (CommitCopies.Copy copy = admitted.get()) {
-            return loadAndRecord(leader, idAlone, copy, ifRecorded);
+        try (CommitCopies.Copy copy = admitted.get();
+                CommitMemory memory = new CommitMemory(
+                        term.scheduler(),
+                        () -> term.state().ledger().judge(idAlone).isEmpty())) {
+            return loadAndRecord(leader, idAlone, copy, memory, ifRecorded);
         }
     }
 
-    private long loadAndRecord(Leadership leader, Ledger.Claim idAlone, CommitCopies.Copy copy, Runnable ifRecorded) {
+    private long loadAndRecord(
+            Leadership leader, Ledger.Claim idAlone, CommitCopies.Copy copy, CommitMemory memory, Runnable ifRecorded) {
         Term term = leader.term();
         term.sequencer().expectChange();
         Ledger.Claim claim = idAlone;
@@ -157,7 +167,7 @@ public record Commit(
             claim = loader.claim();
             CompletableFuture<TableState> judging = beginToRequireNew(term, claim);
             try {
-                loaded = loader.load();
+                loaded = loader.load(memory);
             } catch (TidemarkException unusable) {
                 // A file may be gone because it was committed long ago.
                 term.scheduler().await(judging);
@@ -176,7 +186,7 @@ public record Commit(
             return reject(term, schema, claim, copy, unusable);
         }
         try {
-            Outcome outcome = record(leader, committed, loaded, retired);
+            Outcome outcome = record(leader, committed, loaded, retired, memory);
             if (outcome.recorded()) {
                 ifRecorded.run();
             }
@@ -198,7 +208,12 @@ public record Commit(
     }
 
     /** Updates become whole rows, late rows are marked, large commits are staged, and rows that would wipe a value are refused. */
-    private Outcome record(Leadership leader, Committed whole, CommitLoader.Loaded loaded, RetiredStores retired) {
+    private Outcome record(
+            Leadership leader,
+            Committed whole,
+            CommitLoader.Loaded loaded,
+            RetiredStores retired,
+            CommitMemory memory) {
         RankedCommit.Recording guarded = (change, offered, completion) -> new StagedCommit(
                         leader.term(),
                         change,
@@ -212,10 +227,10 @@ public record Commit(
                                         offered,
                                         catalog != null && catalog.terms().id() != 0,
                                         guarded)
-                                .record(change, check)
+                                .record(change, check, memory)
                         : guarded.record(change, offered, Completion.NONE.after(check));
         if (loaded.parts().stream().anyMatch(OfferedPart::updates)) {
-            return new UpdatingCommit(leader, loaded.parts(), loaded.schema()).record(whole, ranked);
+            return new UpdatingCommit(leader, loaded.parts(), loaded.schema(), memory).record(whole, ranked);
         }
         leader.reservations()
                 .giveWay(() -> UnwrittenKeys.keysOf(loaded.parts())
@@ -285,7 +300,19 @@ public record Commit(
         return Command.super
                 .timeout()
                 .plusMillis(200L * (parts.size() + allFiles))
-                .plusSeconds(Math.min(allFiles, MOST_LARGE_FILES));
+                .plusSeconds(Math.min(allFiles, MOST_LARGE_FILES))
+                .plus(hasManyKeys() ? WAIT_FOR_MEMORY : Duration.ZERO);
+    }
+
+    private boolean hasManyKeys() {
+        try {
+            return parts.stream()
+                            .mapToLong(part -> PartToken.parse(part).sidecarSize())
+                            .sum()
+                    > SIDECAR_BYTES_OF_MANY_KEYS;
+        } catch (TidemarkException forTheSequencerToJudge) {
+            return false;
+        }
     }
 
     public static void requireFewEnoughToUpsert(List<ParquetSource> files) {

@@ -39,6 +39,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Does a commit's reading and checking before the lock. */
@@ -113,14 +114,17 @@ final class CommitLoader {
         return new Ledger.Claim(commit.requestId(), uploads, files);
     }
 
-    Loaded load() {
+    Loaded load(CommitMemory memory) {
         // Fails early what the lock would refuse, before any file is read.
         leader.term().state().ledger().judge(claim());
         Scheduler scheduler = node.scheduler();
         if (table.schema().ranked()) {
-            CommitWrites.requireRoomFor(
-                    tokens.stream().mapToLong(PartToken::sidecarSize).sum() / MOST_SIDECAR_BYTES_PER_ROW);
+            long sidecarBytes =
+                    tokens.stream().mapToLong(PartToken::sidecarSize).sum();
+            CommitWrites.requireRoomFor(sidecarBytes / MOST_SIDECAR_BYTES_PER_ROW);
+            memory.forRankedSidecars(sidecarBytes);
         }
+        AtomicLong rankedWrites = new AtomicLong();
         boolean small = tokens.stream().allMatch(token -> token.sidecarSize() <= RepeatingStore.SMALL_READ_BYTES);
         ObjectStore store = small && !imports && leader.commitCopies().requests() <= MOST_COMMITS_TO_HURRY
                 ? DoubledStore.ifDistant(node.store(), scheduler)
@@ -138,7 +142,11 @@ final class CommitLoader {
                 .showingPartsTo(part -> leader.hashes().coming().add(table.id(), part));
         List<OfferedPart> parts = new ArrayList<>(scheduler.map(tokens, PARALLEL_READS, token -> {
             scheduler.betweenSteps();
-            return loader.loadOffer(table, token);
+            OfferedPart offer = loader.loadOffer(table, token);
+            if (offer.ranked() != null) {
+                memory.forRankedWrites(rankedWrites.addAndGet(UnwrittenKeys.countOf(List.of(offer))));
+            }
+            return offer;
         }));
         parts.removeIf(offer -> offer.part().data() == null && offer.part().keys() == null);
         FileParts fileParts = new FileParts(leader, store, table, upload);
@@ -147,6 +155,10 @@ final class CommitLoader {
             noteEmptyFiles(sources);
         }
         boolean needsKeys = table.schema().keyed() && !firstImport;
+        if (needsKeys && table.schema().ranked()) {
+            memory.forRankedWrites(rankedWrites.get()
+                    + sources.stream().mapToLong(ParquetSource::rows).sum());
+        }
         parts.addAll(needsKeys ? fileParts.withKeys(sources) : fileParts.withoutKeys(sources));
         scheduler.await(stored);
         claims.forEach(scheduler::await);

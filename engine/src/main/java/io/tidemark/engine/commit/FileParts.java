@@ -9,7 +9,6 @@ import io.tidemark.engine.Storage;
 import io.tidemark.engine.columns.PathValues;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.commit.SharedInspection.Offer;
-import io.tidemark.engine.merge.CommitWrites;
 import io.tidemark.engine.task.Output;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -100,10 +99,7 @@ final class FileParts {
 
     List<OfferedPart> withKeys(List<ParquetSource> sources) {
         Commit.requireFewEnoughToUpsert(sources);
-        if (table.schema().ranked()) {
-            CommitWrites.requireRoomFor(
-                    sources.stream().mapToLong(ParquetSource::rows).sum());
-        }
+
         boolean few = sources.size() <= MOST_UNCHECKED_FILES;
         return node.scheduler().map(sources, PARALLEL_KEY_READS, source -> offer(source, few));
     }

@@ -2,12 +2,15 @@ package io.tidemark.engine.commit;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.key.HashFilter;
 import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.parquet.ParquetReader;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
@@ -17,10 +20,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -30,6 +33,11 @@ final class KeyScanner {
     private static final int FILES_PER_STEP = 64;
     private static final int PARALLEL_FILES = 16;
     private static final int ROWS_PER_FETCH = 1024;
+
+    /** Rows that take more are fetched again in smaller portions, one at a time. */
+    private static final long BYTES_PER_FETCH = Heap.OF_PROCESS.sizeOf(HeapAccount.ALL) / 32 / PARALLEL_FILES;
+
+    private record Fetch(ParquetSource file, RoaringBitmap positions) {}
 
     /** Up to this size a file costs more in requests than its hashes do in the cache. */
     private static final int MOST_CACHED_ROWS = 1 << 16;
@@ -107,20 +115,48 @@ final class KeyScanner {
         }
         Map<Long, RoaringBitmap> dead = reader.deadPositions(
                 Arrays.stream(suspects).mapToObj(files::get).toList(), instant);
-        List<Supplier<List<Object[]>>> fetches = new ArrayList<>();
+        List<Fetch> fetches = new ArrayList<>();
         for (int i : suspects) {
             DataFile file = files.get(i);
             RoaringBitmap live = RoaringBitmap.andNot(matches.get(i), Objects.requireNonNull(dead.get(file.id())));
             while (!live.isEmpty()) {
                 RoaringBitmap some = live.limit(ROWS_PER_FETCH);
                 live.andNot(some);
-                fetches.add(() -> node.parquet().open(file.source()).fetch(read, some.toArray()));
+                fetches.add(new Fetch(file.source(), some));
             }
         }
-        Groups.ofSize(fetches, PARALLEL_FILES)
-                .forEach(some -> node.scheduler()
-                        .map(some, PARALLEL_FILES, Supplier::get)
-                        .forEach(found));
+        for (List<Fetch> some : Groups.ofSize(fetches, PARALLEL_FILES)) {
+            List<Optional<List<Object[]>>> rows = node.scheduler()
+                    .map(
+                            some,
+                            PARALLEL_FILES,
+                            fetch -> node.parquet()
+                                    .open(fetch.file())
+                                    .fetchUpTo(
+                                            BYTES_PER_FETCH,
+                                            read,
+                                            fetch.positions().toArray()));
+            for (int i = 0; i < some.size(); i++) {
+                Fetch fetch = some.get(i);
+                rows.get(i)
+                        .ifPresentOrElse(
+                                found,
+                                () -> fetchWideRows(
+                                        node.parquet().open(fetch.file()),
+                                        fetch.positions().toArray()));
+            }
+        }
+    }
+
+    private void fetchWideRows(ParquetReader file, int[] positions) {
+        if (positions.length == 1) {
+            found.accept(file.fetch(read, positions));
+            return;
+        }
+        file.fetchUpTo(PARALLEL_FILES * BYTES_PER_FETCH, read, positions).ifPresentOrElse(found, () -> {
+            fetchWideRows(file, Arrays.copyOf(positions, positions.length / 2));
+            fetchWideRows(file, Arrays.copyOfRange(positions, positions.length / 2, positions.length));
+        });
     }
 
     private RoaringBitmap matchesIn(ParquetSource file, LongPredicate hashes) {

@@ -1,8 +1,6 @@
 package io.tidemark.engine.commit;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.HeapAccount;
-import io.tidemark.core.HeapGate;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
@@ -39,7 +37,7 @@ import java.util.stream.IntStream;
 
 /** Records a commit to a table with {@code latest_by}, with the writes that come too late marked as ignored. */
 record RankedCommit(Leadership leader, List<OfferedPart> parts, boolean byEqualityDeletes, Recording next) {
-    private static final long BYTES_THAT_TAKE_NO_TURN = 4 << 20;
+
     private static final int KEYS_PER_READ = 1 << 16;
 
     /** Records a commit whose parts are these. */
@@ -48,19 +46,8 @@ record RankedCommit(Leadership leader, List<OfferedPart> parts, boolean byEquali
     }
 
     /** @param check runs first under the lock */
-    Outcome record(Committed change, Consumer<TableState> check) {
-        Scheduler scheduler = leader.term().scheduler();
-        long bytes = CommitWrites.requireRoomFor(UnwrittenKeys.countOf(parts));
-        return bytes <= BYTES_THAT_TAKE_NO_TURN
-                ? judgeAndRecord(change, check)
-                : HeapGate.during(
-                        scheduler,
-                        scheduler.heap().claim(HeapAccount.MERGED_WRITES),
-                        bytes,
-                        () -> judgeAndRecord(change, check));
-    }
-
-    private Outcome judgeAndRecord(Committed plain, Consumer<TableState> check) {
+    Outcome record(Committed plain, Consumer<TableState> check, CommitMemory memory) {
+        memory.forRankedWrites(UnwrittenKeys.countOf(parts));
         Scheduler scheduler = leader.term().scheduler();
         CommitWrites writes = new CommitWrites(parts, byEqualityDeletes);
         Committed change = withMarkers(plain, writes);

@@ -1,14 +1,16 @@
 package io.tidemark.engine.commit;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
-import io.tidemark.core.HeapRoom;
+import io.tidemark.core.HighWater;
+import io.tidemark.core.Lookahead;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.deletion.DoomedRows;
-import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.merge.MarkerSearch;
 import io.tidemark.format.key.KeyDigest;
@@ -25,12 +27,12 @@ import io.tidemark.format.part.Ranks;
 import io.tidemark.format.schema.Rank;
 import io.tidemark.format.schema.RowSize;
 import io.tidemark.format.schema.Schema;
-import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -40,13 +42,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The keys that a commit updates. It holds the commit's own writes to them, and reads the table's rows a batch at a time. */
 final class UpdatedKeys {
     private static final int BYTES_PER_WRITE = 300;
 
-    /** Of rows as they are stored, which take a few times as much in memory. */
-    private static final long BYTES_PER_BATCH = Heap.OF_PROCESS.sizeOf(HeapAccount.ALL) / 128;
+    private static final long BYTES_PER_BATCH = Heap.OF_PROCESS.sizeOf(HeapAccount.ALL) / 32;
+
+    private static final int MOST_KEYS_PER_BATCH = Math.clamp(BYTES_PER_BATCH / (4 * BYTES_PER_WRITE), 64, 1 << 18);
 
     private static final long PART_BYTES = Math.min(256 << 20, Heap.OF_PROCESS.sizeOf(HeapAccount.ALL) / 16);
 
@@ -60,9 +64,20 @@ final class UpdatedKeys {
         }
     }
 
+    /** Nothing tells the size of a batch's rows before they are read. */
+    private static final class BatchTooLarge extends RuntimeException {
+        final int keysThatFit;
+
+        BatchTooLarge(int keysThatFit) {
+            super(null, null, false, false);
+            this.keysThatFit = keysThatFit;
+        }
+    }
+
     private final Leadership leader;
     private final Storage node;
-    private final HeapRoom memory = new HeapRoom("the updates of one commit");
+    private final CommitMemory ofCommit;
+    private final Allowance memory;
     private final Map<KeyDigest, UpdatedKey> keys = new LinkedHashMap<>();
     private final Map<Long, List<KeyDigest>> byHash = new HashMap<>();
 
@@ -70,7 +85,9 @@ final class UpdatedKeys {
     private final Map<KeyDigest, Object[]> ambiguous = new LinkedHashMap<>();
 
     /** @param schema the columns that the parts' omissions were worked out from */
-    UpdatedKeys(Leadership leader, List<OfferedPart> parts, Schema schema) {
+    UpdatedKeys(Leadership leader, List<OfferedPart> parts, Schema schema, CommitMemory ofCommit) {
+        this.ofCommit = ofCommit;
+        this.memory = ofCommit.allowanceIn(ofCommit.part(), "the updates of one commit");
         this.leader = leader;
         this.node = leader.term().node();
         Map<OfferedPart, List<Object[]>> updates = new IdentityHashMap<>();
@@ -125,18 +142,48 @@ final class UpdatedKeys {
      */
     List<PartToken> merge(Collection<KeyDigest> some) {
         TableState state = leader.term().state();
-        DoomedRows doomed = new DoomedRows(state);
-        FileSet.Totals live = state.files().live();
-        int batch =
-                Math.clamp(BYTES_PER_BATCH / (BYTES_PER_WRITE + live.bytes() / Math.max(1, live.rows())), 64, 1 << 18);
-        Iterator<Object[]> rows = Groups.ofSize(List.copyOf(some), batch).stream()
-                .flatMap(group -> mergeBatch(state.header(), group, doomed).stream())
-                .iterator();
+        try (ReadRoom room = ofCommit.part()) {
+            DoomedRows doomed = new DoomedRows(state, ofCommit.allowanceIn(room, "the keys that deletions test"));
+            HighWater ofBatch = new HighWater(ofCommit.allowanceIn(room, "the rows that a commit updates"));
+            return write(state, merged(state.header(), List.copyOf(some), doomed, ofBatch), room);
+        }
+    }
+
+    /** A batch ends by the bytes of the rows that it finds. */
+    private Iterator<Object[]> merged(TableHeader table, List<KeyDigest> all, DoomedRows doomed, HighWater ofBatch) {
+        return new Lookahead<>() {
+            private Iterator<Object[]> rows = Collections.emptyIterator();
+            private int next;
+            private int mostKeys = MOST_KEYS_PER_BATCH;
+
+            @Override
+            protected Object @Nullable [] read() {
+                while (!rows.hasNext() && next < all.size()) {
+                    rows = Collections.emptyIterator();
+                    List<KeyDigest> batch = all.subList(next, Math.min(all.size(), next + mostKeys));
+                    try {
+                        rows = mergeBatch(table, batch, doomed, ofBatch).iterator();
+                        next += batch.size();
+                        mostKeys = Math.min(MOST_KEYS_PER_BATCH, mostKeys + mostKeys / 8 + 1);
+                    } catch (BatchTooLarge tooLarge) {
+                        mostKeys = Math.max(1, Math.min(tooLarge.keysThatFit, batch.size()) / 2);
+                    }
+                }
+                return rows.hasNext() ? rows.next() : null;
+            }
+        };
+    }
+
+    private List<PartToken> write(TableState state, Iterator<Object[]> rows, ReadRoom room) {
         if (!rows.hasNext()) {
             return List.of();
         }
         String tokens = new PartSeries(
-                        state.spec(), PartKind.ROWS, rows, new HeapRoom("the rows that a commit updates"), PART_BYTES)
+                        state.spec(),
+                        PartKind.ROWS,
+                        rows,
+                        ofCommit.allowanceIn(room, "the rows that a commit updates"),
+                        PART_BYTES)
                 .write(new PartWriter(node.store(), node.scheduler()), new Omissions(Omissions.Said.NULL));
         return PartSeries.split(List.of(tokens)).stream().map(PartToken::parse).toList();
     }
@@ -148,7 +195,8 @@ final class UpdatedKeys {
         }
     }
 
-    private List<Object[]> mergeBatch(TableHeader table, List<KeyDigest> batch, DoomedRows doomed) {
+    private List<Object[]> mergeBatch(TableHeader table, List<KeyDigest> batch, DoomedRows doomed, HighWater ofBatch) {
+        long[] bytes = {0};
         node.scheduler().betweenSteps();
         Map<KeyDigest, List<Object[]>> stored = new HashMap<>();
         new LiveRows(leader, () -> {})
@@ -157,9 +205,12 @@ final class UpdatedKeys {
                         encoded -> batch.forEach(key -> encoded.accept(get(key).encoded)),
                         table.schema().columns(),
                         (key, row) -> {
-                            List<Object[]> rows = stored.computeIfAbsent(key, _ -> new ArrayList<>(1));
-                            memory.take(rows.isEmpty() ? 0 : RowSize.of(row));
-                            rows.add(row);
+                            bytes[0] += BYTES_PER_WRITE + RowSize.of(row);
+                            if (bytes[0] > BYTES_PER_BATCH && batch.size() > 1) {
+                                throw new BatchTooLarge(stored.size());
+                            }
+                            ofBatch.reach(bytes[0]);
+                            stored.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(row);
                         });
         Map<KeyDigest, Long> markers = table.schema().ranked() ? markersOf(batch) : Map.of();
         List<Object[]> merged = new ArrayList<>();

@@ -65,14 +65,14 @@ public final class UpdatingCommit {
     private final List<UploadName> uploads = new ArrayList<>();
 
     /** @param schema the columns that the parts' omissions were worked out from */
-    UpdatingCommit(Leadership leader, List<OfferedPart> offered, Schema schema) {
+    UpdatingCommit(Leadership leader, List<OfferedPart> offered, Schema schema, CommitMemory memory) {
         this.leader = leader;
         this.term = leader.term();
         if (term.state().header().level() < FEATURE_LEVEL) {
             // Readers of the log may have seen a rise that this term has yet to confirm.
             requireLevel(term.confirmedState());
         }
-        this.keys = new UpdatedKeys(leader, offered, schema);
+        this.keys = new UpdatedKeys(leader, offered, schema, memory);
         this.parts =
                 new ArrayList<>(offered.stream().filter(part -> !part.updates()).toList());
     }

@@ -1,5 +1,6 @@
 package io.tidemark.engine.deletion;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.engine.lookup.KeyRanges;
 import io.tidemark.format.key.KeyBatchBuilder;
 import io.tidemark.format.key.KeyBuffer;
@@ -18,13 +19,13 @@ public final class DoomedRows {
     private final List<Running> running = new ArrayList<>();
 
     /** For rows that have all the state's columns. */
-    public DoomedRows(TableState state) {
+    public DoomedRows(TableState state, Allowance memory) {
         for (Pin pin : state.pins().values()) {
             if (pin.deletion() instanceof Deletion deletion) {
                 RowCondition condition = deletion.condition();
                 running.add(new Running(
                         pin.id(),
-                        condition.keys().terms().keysOfRows(state.schema().columns(), new KeyBuffer()),
+                        condition.keys().terms().keysOfRows(state.schema().columns(), new KeyBuffer(memory)),
                         new KeyRanges(condition.keyRanges())));
             }
         }

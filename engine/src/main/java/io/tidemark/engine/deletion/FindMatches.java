@@ -123,12 +123,10 @@ public record FindMatches(RowCondition condition, List<DataFile> files, Output o
                     near, Readers.of(node).vectorsOf(List.of(file)).getFirst().deadAt(Long.MAX_VALUE)));
             near.andNot(rows);
             KeyBatchBuilder keys = terms.keysOfRows(terms.sources(), new KeyBuffer());
-            UnreadableValues.readOnly(
-                    near,
-                    reader,
-                    terms.sources(),
-                    ReadRoom.uncounted(),
-                    (row, position) -> keys.visit(row, position, noting));
+            try (ReadRoom room = ReadRoom.ofReader(node.scheduler())) {
+                UnreadableValues.readOnly(
+                        near, reader, terms.sources(), room, (row, position) -> keys.visit(row, position, noting));
+            }
         }
         return rows;
     }

@@ -3,9 +3,9 @@ package io.tidemark.engine.follow;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.read.RowScan;
 import io.tidemark.format.schema.Column;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,9 +30,8 @@ record Rebinding(ParquetFiles parquet, List<Column> columns) {
     }
 
     private boolean differ(ParquetSource before, ParquetSource now, List<Column> doubted) {
-        try {
-            Iterator<Object[]> old = parquet.open(before).rows(doubted);
-            Iterator<Object[]> fresh = parquet.open(now).rows(doubted);
+        try (RowScan old = parquet.open(before).rows(doubted);
+                RowScan fresh = parquet.open(now).rows(doubted)) {
             while (old.hasNext() && fresh.hasNext()) {
                 if (!Arrays.deepEquals(old.next(), fresh.next())) {
                     return true;

@@ -1,8 +1,10 @@
 package io.tidemark.engine.liveness;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.HeapGate;
+import io.tidemark.core.HeapLimit;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.Fanout;
 import io.tidemark.engine.job.Groups;
@@ -18,6 +20,7 @@ import io.tidemark.format.tail.Positions;
 import io.tidemark.format.tail.TailHit;
 import io.tidemark.format.tail.TailIndex;
 import io.tidemark.format.tail.TailSearch;
+import io.tidemark.format.vector.DeleteLogReader;
 import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
@@ -50,8 +53,6 @@ public final class Liveness {
 
     /** Fetching one key by position costs about as much as reading this many in a row. */
     private static final int ROWS_PER_FETCH = 1024;
-
-    private static final int BYTES_PER_DOUBT = 150;
 
     /** Hits and doubts wait to be confirmed. This bounds them in a group of files, to under 4% of the heap. */
     private static final int GROUP_ROWS = (int) Math.min(1 << 19, Heap.OF_PROCESS.sizeOf(HeapAccount.ALL) >> 12);
@@ -143,12 +144,15 @@ public final class Liveness {
 
     /** Starts checking some rows. The files are in id order and hold the addresses, which ascend. */
     public List<FileCheck> check(List<DataFile> files, long[] addresses) {
-        return checkSeeking(files, addresses, Set::of);
+        try (ReadRoom room = ReadRoom.ofReader(readers.scheduler())) {
+            return checkSeeking(files, addresses, Set::of, room);
+        }
     }
 
     /** @param sought keys such that the caller wants no row with the hash of one, unless it has that key */
-    public List<FileCheck> checkSeeking(List<DataFile> files, long[] addresses, Supplier<Set<KeyDigest>> sought) {
-        List<FileCheck> checks = checkOffering(files, addresses);
+    public List<FileCheck> checkSeeking(
+            List<DataFile> files, long[] addresses, Supplier<Set<KeyDigest>> sought, Allowance memory) {
+        List<FileCheck> checks = checkOffering(files, addresses, memory);
         if (keyReads != null && checks.stream().anyMatch(check -> check.unsettled() || check.doubtCount() > 0)) {
             Set<KeyDigest> keys = sought.get();
             if (keys.size() == 1 || log.runs().stream().noneMatch(DeleteLogRun::byPart)) {
@@ -173,9 +177,10 @@ public final class Liveness {
      * As {@link #check}, for a caller that {@linkplain FileCheck#offer offers} what its rows have in the table's {@code deleteKey}, and then has
      * that {@linkplain #confirm confirmed}. If a source has also deleted by other columns, those are read here.
      */
-    public List<FileCheck> checkOffering(List<DataFile> files, long[] addresses) {
+    public List<FileCheck> checkOffering(List<DataFile> files, long[] addresses, Allowance memory) {
+        Allowance ofDoubts = new HeapLimit("the deletes that may be those of some rows").on(memory);
         List<DeleteLogShard> shards = shardsFor(files);
-        List<FileCheck> checks = check(files, shards, () -> readers.deletes().of(shards, addresses));
+        List<FileCheck> checks = check(files, shards, () -> readers.deletes().of(shards, addresses, ofDoubts));
         if (keyReads != null
                 && checks.stream().anyMatch(check -> !check.otherKeys().isEmpty())) {
             keyReads.map(checks, check -> {
@@ -231,8 +236,8 @@ public final class Liveness {
 
     /** For a batch of a lookup. Those that wait for a pass over the store would pile up, so it is refused if there is no room. */
     public void confirmHits(List<TailHit> hits) {
-        try (ReadRoom room =
-                search.isInStore() ? ReadRoom.frugalIn(readers.scheduler().heap()) : ReadRoom.uncounted()) {
+        Heap heap = readers.scheduler().heap();
+        try (ReadRoom room = search.isInStore() ? ReadRoom.frugalIn(heap) : ReadRoom.holding(heap, 0)) {
             room.take(bytesOf(hits.size()));
             search.confirm(hits);
         }
@@ -341,7 +346,7 @@ public final class Liveness {
 
     /** The claim keeps its peak, since the next group may need as much. It is in whole MiB, so that a small check takes no lock. */
     private static void count(long doubts, Heap.Claim memory) {
-        memory.set(Math.max(memory.bytes(), (doubts * BYTES_PER_DOUBT) >> 20 << 20));
+        memory.set(Math.max(memory.bytes(), (doubts * DeleteLogReader.BYTES_PER_DOUBT) >> 20 << 20));
     }
 
     /** Divides files, in order, into groups that are best checked together. */

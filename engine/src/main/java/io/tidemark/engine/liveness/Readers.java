@@ -45,7 +45,7 @@ public record Readers(
                 cache,
                 new ParquetFiles(store, scheduler, cache),
                 new RunReader(store, scheduler, cache),
-                new VectorReader(store, cache),
+                new VectorReader(store, scheduler, cache),
                 new DeleteLogReader(store, scheduler, cache),
                 new KeySetReader(store, scheduler, cache));
     }

@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.format.run.RunReader;
 import java.util.Arrays;
@@ -9,11 +10,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the lowest addresses that are offered above a start, each once, in bounded memory. An answer of any size is a
- * series of such windows. Safe to share between threads.
+ * series of such windows, so one that is refused memory only keeps fewer. Safe to share between threads.
  */
-final class AddressWindow implements RunReader.HitConsumer {
+final class AddressWindow implements RunReader.HitConsumer, AutoCloseable {
+    /** It has so many places whatever the heap holds, or an answer would take very many windows. */
+    private static final int LEAST_PLACES = 1 << 13;
+
+    /** With its half of the copy that it ends with. */
+    private static final long BYTES_PER_PLACE = 12;
+
+    private final ReadRoom answer;
+    private final ReadRoom room;
     private final long after;
-    private final int capacity;
+    private volatile int capacity;
     private final LongPredicate fileInTable;
     private final LongPredicate supersedesEarlier;
     /** If set, it takes no other addresses. */
@@ -28,7 +37,10 @@ final class AddressWindow implements RunReader.HitConsumer {
     private volatile long ceiling = Address.AFTER_ALL;
 
     /** A candidate in a file that {@code supersedesEarlier} displaces all lower ones; see {@link #displacer}. */
-    AddressWindow(long after, int capacity, LongPredicate fileInTable, LongPredicate supersedesEarlier) {
+    AddressWindow(
+            long after, int capacity, LongPredicate fileInTable, LongPredicate supersedesEarlier, ReadRoom answer) {
+        this.answer = answer;
+        this.room = answer.part();
         this.supersedesEarlier = supersedesEarlier;
         this.after = after;
         this.capacity = capacity;
@@ -63,7 +75,7 @@ final class AddressWindow implements RunReader.HitConsumer {
     }
 
     private AddressWindow emptyCopy(int most, LongPredicate files, long @Nullable [] only) {
-        AddressWindow copy = new AddressWindow(after, most, files, _ -> false);
+        AddressWindow copy = new AddressWindow(after, most, files, _ -> false, answer);
         copy.among = only;
         copy.ceiling = ceiling;
         return copy;
@@ -117,11 +129,20 @@ final class AddressWindow implements RunReader.HitConsumer {
         if (count <= addresses.length / 2) {
             return;
         }
-        if (addresses.length >= 2 * capacity) {
-            trim();
+        int places = Math.min(2 * addresses.length, 2 * capacity);
+        if (places > addresses.length
+                && (places <= LEAST_PLACES || room.takeIfFree(BYTES_PER_PLACE * places - room.ownBytes()))) {
+            addresses = Arrays.copyOf(addresses, places);
         } else {
-            addresses = Arrays.copyOf(addresses, Math.min(2 * addresses.length, 2 * capacity));
+            capacity = Math.min(capacity, addresses.length / 2);
+            trim();
         }
+    }
+
+    /** Once the addresses that it gave are no longer needed. */
+    @Override
+    public void close() {
+        room.close();
     }
 
     private synchronized void noteDisplaced() {

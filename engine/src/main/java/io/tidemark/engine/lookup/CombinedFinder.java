@@ -35,13 +35,16 @@ record CombinedFinder(TableView view, AddressSearch search, Map<Probe, Candidate
         fill(parts.getFirst(), common);
         long[] addresses = common.finish();
         for (int i = 1; i < parts.size() && addresses.length > 0; i++) {
-            common = common.emptyAmong(addresses);
-            fill(parts.get(i), common);
-            addresses = common.finish();
+            try (AddressWindow earlier = common) {
+                common = earlier.emptyAmong(addresses);
+                fill(parts.get(i), common);
+                addresses = common.finish();
+            }
         }
         window.endAt(common.ceiling());
         for (long address : addresses) {
             window.accept(Address.fileId(address), Address.position(address));
         }
+        common.close();
     }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.FileCheck;
 import io.tidemark.engine.liveness.TableView;
@@ -49,9 +50,12 @@ final class CoveredRows {
         for (long id : fileIds) {
             files.add(Objects.requireNonNull(view.file(id)));
         }
-        List<FileCheck> checks = hasKeys
-                ? view.liveness().checkOffering(files, addresses)
-                : view.liveness().check(files, addresses);
+        List<FileCheck> checks;
+        try (ReadRoom doubts = ReadRoom.ofReader(view.readers().scheduler())) {
+            checks = hasKeys
+                    ? view.liveness().checkOffering(files, addresses, doubts)
+                    : view.liveness().check(files, addresses);
+        }
 
         List<Suspect> left = new ArrayList<>(entries.size());
         for (Entry entry : entries) {

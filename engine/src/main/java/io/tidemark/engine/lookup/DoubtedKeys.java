@@ -40,8 +40,10 @@ record DoubtedKeys(TableView view, SpreadFetch spread) {
                 .map(this::withKnownDigests)
                 .toList();
         for (List<Doubted> batch : Groups.packed(files, file -> file.unread.positions().length / KEYS_PER_BATCH)) {
-            Map<Long, List<Object[]>> ofWorkers =
-                    spread.fetch(batch.stream().map(Doubted::unread).toList(), ReadRoom.uncounted());
+            Map<Long, List<Object[]>> ofWorkers;
+            try (ReadRoom room = ReadRoom.ofReader(view.readers().scheduler())) {
+                ofWorkers = spread.fetch(batch.stream().map(Doubted::unread).toList(), room);
+            }
             view.fanout().map(batch, file -> {
                 if (file.unread.positions().length > 0) {
                     learn(

@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.run.Search;
@@ -16,18 +17,25 @@ import org.jspecify.annotations.Nullable;
 final class EntryWindow {
     private static final int OVERHEAD_BYTES = 56;
 
+    /** It has this much whatever the heap holds. If it is refused more, it keeps fewer entries. */
+    private static final long STEP_BYTES = 128 << 10;
+
+    private final ReadRoom room;
+    private long allowedBytes = STEP_BYTES;
+
     /** Null at the answer's start. */
     private final @Nullable Entry after;
 
     private final boolean descending;
     private final Comparator<Entry> order;
-    private final long capacityBytes;
+    private volatile long capacityBytes;
     private final List<Entry> entries = new ArrayList<>();
     private long bytes;
     private boolean overflowed;
     private volatile @Nullable Entry ceiling;
 
-    EntryWindow(Entry after, boolean descending, long capacityBytes) {
+    EntryWindow(Entry after, boolean descending, long capacityBytes, ReadRoom room) {
+        this.room = room;
         this.after = after.key().length == 0 && after.address() == Address.BEFORE_ALL ? null : after;
         this.descending = descending;
         this.order = descending ? Comparator.reverseOrder() : Comparator.naturalOrder();
@@ -121,6 +129,13 @@ final class EntryWindow {
         if (underCeiling(entry)) {
             entries.add(entry);
             bytes += weight(entry);
+            if (bytes > allowedBytes) {
+                if (room.takeIfFree(bytes + STEP_BYTES - allowedBytes)) {
+                    allowedBytes = bytes + STEP_BYTES;
+                } else {
+                    capacityBytes = Math.min(capacityBytes, allowedBytes / 2);
+                }
+            }
             if (bytes > 2 * capacityBytes) {
                 trim();
             }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lookup implements ReadAhead.Reads {
     private static final int MAX_WINDOW = 1 << 21;
+    private static final int MAX_FRUGAL_WINDOW = 1 << 17;
     private static final int FIRST_WINDOW = 1 << 11;
     private static final int WINDOW_GROWTH = 16;
     static final int FIRST_BATCH = 32;
@@ -27,6 +28,7 @@ final class Lookup implements ReadAhead.Reads {
     private long searchedThrough;
     private int windowSize;
     private long[] candidates = new long[0];
+    private @Nullable AddressWindow ofCandidates;
     private int next;
     private boolean inFullBatches;
     /** The rest of the answer, if the search for one record key had to fetch it. */
@@ -93,14 +95,24 @@ final class Lookup implements ReadAhead.Reads {
     }
 
     private void nextWindow() {
+        candidates = new long[0];
+        next = 0;
+        if (ofCandidates != null) {
+            ofCandidates.close();
+        }
         take(finder.seeksOneRecordKey() ? searchForKey() : search());
     }
 
     /** An upsert of a record key supersedes its rows at lower addresses, so a hot key's dead versions need no check. */
     private AddressWindow searchForKey() {
-        AddressWindow window = new AddressWindow(searchedThrough, windowSize, finder::searches, view::hasUpserts);
+        AddressWindow window = new AddressWindow(
+                searchedThrough, windowSize, finder::searches, view::hasUpserts, fetcher.answerRoom());
         finder.fillUntil(window, () -> fetchRowsOfKey(window));
-        return !rowsOfKey.isEmpty() || window.displacer().stream().allMatch(fetcher::matches) ? window : search();
+        if (!rowsOfKey.isEmpty() || window.displacer().stream().allMatch(fetcher::matches)) {
+            return window;
+        }
+        window.close();
+        return search();
     }
 
     /** Returns whether the window has a live row, and has left out none. */
@@ -118,15 +130,18 @@ final class Lookup implements ReadAhead.Reads {
 
     private void take(AddressWindow window) {
         inFullBatches = false;
+        ofCandidates = window;
         candidates = window.finish();
         trace.foundCandidates(candidates.length);
         next = 0;
         searchedThrough = window.ceiling();
-        windowSize = Math.min(MAX_WINDOW, windowSize * WINDOW_GROWTH);
+        windowSize =
+                Math.min(fetcher.answerRoom().frugal() ? MAX_FRUGAL_WINDOW : MAX_WINDOW, windowSize * WINDOW_GROWTH);
     }
 
     private AddressWindow search() {
-        AddressWindow window = new AddressWindow(searchedThrough, windowSize, finder::searches, _ -> false);
+        AddressWindow window =
+                new AddressWindow(searchedThrough, windowSize, finder::searches, _ -> false, fetcher.answerRoom());
         finder.fill(window);
         return window;
     }

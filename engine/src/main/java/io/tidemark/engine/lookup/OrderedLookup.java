@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.ReadRoom;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -30,6 +31,8 @@ final class OrderedLookup implements ReadAhead.Reads {
     private final boolean descending;
     private final long windowBytes;
     private @Nullable Entry searchedThrough;
+    private final ReadRoom answer;
+    private ReadRoom ofEntries;
     private int blocks;
     private List<Entry> entries = List.of();
     private int next;
@@ -41,7 +44,10 @@ final class OrderedLookup implements ReadAhead.Reads {
             ReadTrace trace,
             Entry after,
             boolean descending,
-            long smallRunRows) {
+            long smallRunRows,
+            ReadRoom answer) {
+        this.answer = answer;
+        this.ofEntries = answer.part();
         this.descending = descending;
         this.finder = finder;
         this.liveRows = liveRows;
@@ -87,6 +93,10 @@ final class OrderedLookup implements ReadAhead.Reads {
             if (searchedThrough == null) {
                 return null;
             }
+            entries = List.of();
+            next = 0;
+            ofEntries.close();
+            ofEntries = answer.part();
             nextWindow(searchedThrough);
         }
         int first = next;
@@ -96,7 +106,7 @@ final class OrderedLookup implements ReadAhead.Reads {
     }
 
     private void nextWindow(Entry after) {
-        EntryWindow window = new EntryWindow(after, descending, windowBytes);
+        EntryWindow window = new EntryWindow(after, descending, windowBytes, ofEntries);
         entries = finder.fill(window, blocks);
         trace.foundCandidates(entries.size());
         next = 0;

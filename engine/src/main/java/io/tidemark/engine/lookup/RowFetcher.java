@@ -138,6 +138,10 @@ final class RowFetcher {
         return this;
     }
 
+    ReadRoom answerRoom() {
+        return answer;
+    }
+
     int batchesAhead() {
         return answer.frugal() ? 0 : Batches.AHEAD;
     }
@@ -198,7 +202,7 @@ final class RowFetcher {
 
     private List<Row> fetchAndCheck(long[] addresses, ReadRoom room) {
         List<Candidates> files = byFile(addresses);
-        Supplier<List<FileCheck>> checking = () -> check(files, addresses);
+        Supplier<List<FileCheck>> checking = () -> check(files, addresses, room);
         Scheduler scheduler = view.readers().scheduler();
         // One row is most likely live, so on a cold store it is fetched while its deletes are looked for.
         boolean overlap = addresses.length == 1
@@ -246,12 +250,12 @@ final class RowFetcher {
                 .toList();
     }
 
-    private List<FileCheck> check(List<Candidates> candidates, long[] addresses) {
+    private List<FileCheck> check(List<Candidates> candidates, long[] addresses, ReadRoom room) {
         List<DataFile> files = candidates.stream().map(Candidates::file).toList();
         if (!offersKeys && soughtKey == null) {
-            return view.liveness().checkSeeking(files, addresses, this::soughtKeys);
+            return view.liveness().checkSeeking(files, addresses, this::soughtKeys, room);
         }
-        List<FileCheck> checks = view.liveness().checkOffering(files, addresses);
+        List<FileCheck> checks = view.liveness().checkOffering(files, addresses, room);
         if (soughtKey != null) {
             // A row has the sought key, or is not wanted anyway.
             for (int i = 0; i < checks.size(); i++) {

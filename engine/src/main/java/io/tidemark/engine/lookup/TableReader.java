@@ -596,7 +596,8 @@ public final class TableReader {
         if (index.covering()
                 && !question.takenWhole()
                 && question.asked().covered()
-                && coveredByAddress(question, view, searched, after, limit, trace) instanceof Iterator<Row> covered) {
+                && coveredByAddress(question, view, searched, after, limit, room, trace)
+                        instanceof Iterator<Row> covered) {
             return covered;
         }
         CandidateFinder finder = new CandidateFinder(view, searched, question.ranges(), question.files(), trace);
@@ -607,8 +608,8 @@ public final class TableReader {
                     : Lookup.rows(view, finder, fetcher, trace, after, limit);
         }
         boolean unsettled = view.state().tail().unsettledBy(view.instant());
-        AddressWindow first =
-                new AddressWindow(after, 2 * (int) Math.min(limit, MOST_ROWS_PROBED / 2), finder::searches, _ -> false);
+        AddressWindow first = new AddressWindow(
+                after, 2 * (int) Math.min(limit, MOST_ROWS_PROBED / 2), finder::searches, _ -> false, room);
         finder.fill(first);
         long[] candidates = first.finish();
         boolean needsManyKeys = unsettled && candidates.length > mostKeysFetched;
@@ -681,13 +682,14 @@ public final class TableReader {
                 trace,
                 after,
                 question.descending(),
-                smallRunRows);
+                smallRunRows,
+                room);
         return new ReadAhead(readers.scheduler(), room.frugal() ? 0 : Batches.AHEAD, lookup);
     }
 
     /** Null if there are too many entries to sort. */
     private @Nullable Iterator<Row> coveredByAddress(
-            Question question, TableView view, Index index, long after, long limit, ReadTrace trace) {
+            Question question, TableView view, Index index, long after, long limit, ReadRoom room, ReadTrace trace) {
         OrderedLookup lookup = new OrderedLookup(
                 new EntryFinder(view, index, question.ranges(), question.files(), trace),
                 new CoveredRows(view, question.asked())::withoutKeys,
@@ -695,7 +697,8 @@ public final class TableReader {
                 trace,
                 new Entry(new byte[0], Address.BEFORE_ALL),
                 false,
-                smallRunRows);
+                smallRunRows,
+                room);
         if (!lookup.sortByAddress(after)) {
             trace.note(() -> "There are too many entries to sort by address, so the rows are fetched");
             return null;

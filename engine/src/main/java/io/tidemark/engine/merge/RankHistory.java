@@ -32,14 +32,15 @@ public final class RankHistory {
     /** Deleted rows may have come back. */
     record Revival(long greatest) implements Effect {}
 
+    /** An effect lies on the way to its link, so it goes once nobody holds an earlier one. */
+    record Step(Effect effect, Link to) {}
+
     static final class Link {
         final long instant;
-        final Effect effect;
-        volatile @Nullable Link next;
+        volatile @Nullable Step next;
 
-        private Link(long instant, Effect effect) {
+        private Link(long instant) {
             this.instant = instant;
-            this.effect = effect;
         }
     }
 
@@ -60,7 +61,7 @@ public final class RankHistory {
                 term.scheduler().heap(),
                 state.schema().ranked() ? mostKeys(term.settings()) : 0,
                 state.tail().ranks().greatest());
-        this.last = new Link(state.instant(), new Removal());
+        this.last = new Link(state.instant());
         this.absorbed = last;
         var unused = term.sequencer().ended().whenComplete((_, _) -> recent.close());
     }
@@ -97,8 +98,8 @@ public final class RankHistory {
     }
 
     void append(long instant, Effect effect) {
-        Link link = new Link(instant, effect);
-        last.next = link;
+        Link link = new Link(instant);
+        last.next = new Step(effect, link);
         last = link;
     }
 
@@ -106,9 +107,9 @@ public final class RankHistory {
     public void absorb() {
         while (nextDurable() != null && absorbing.compareAndSet(false, true)) {
             try {
-                if (nextDurable() instanceof Link link) {
-                    absorb(link.effect);
-                    absorbed = link;
+                if (nextDurable() instanceof Step step) {
+                    absorb(step.effect());
+                    absorbed = step.to();
                 }
             } finally {
                 absorbing.set(false);
@@ -116,9 +117,9 @@ public final class RankHistory {
         }
     }
 
-    private @Nullable Link nextDurable() {
-        return absorbed.next instanceof Link next
-                        && next.instant <= term.state().instant()
+    private @Nullable Step nextDurable() {
+        return absorbed.next instanceof Step next
+                        && next.to().instant <= term.state().instant()
                 ? next
                 : null;
     }

@@ -81,8 +81,8 @@ public final class Verdicts implements Completion {
 
     /** A long search calls it now and then, so that the chain can let go of its links. */
     public void replay() {
-        for (; seen.next instanceof RankHistory.Link next; seen = next) {
-            if (next.effect instanceof RankHistory.Writes rival) {
+        for (; seen.next instanceof RankHistory.Step next; seen = next.to()) {
+            if (next.effect() instanceof RankHistory.Writes rival) {
                 writes.keys().forEachSharedWith(rival.writes().keys(), (key, theirs) -> {
                     if (rival.written().get(theirs)) {
                         rows[key] = rival.rows()[theirs];

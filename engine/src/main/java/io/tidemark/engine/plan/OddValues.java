@@ -5,12 +5,12 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.Storage;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.read.RowScan;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -165,11 +165,12 @@ public record OddValues(Storage context) {
     }
 
     private boolean read(ParquetSource file, Column column, Kind kind, IntPredicate dead) {
-        Iterator<Object[]> rows = context.parquet().open(file).rowsSkipping(List.of(column), dead);
+        try (RowScan rows = context.parquet().open(file).rowsSkipping(List.of(column), dead)) {
 
-        while (rows.hasNext()) {
-            if (Arrays.stream(rows.next()).anyMatch(value -> contains(value, kind.value))) {
-                return true;
+            while (rows.hasNext()) {
+                if (Arrays.stream(rows.next()).anyMatch(value -> contains(value, kind.value))) {
+                    return true;
+                }
             }
         }
         return false;

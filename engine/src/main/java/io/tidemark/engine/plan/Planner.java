@@ -57,10 +57,6 @@ public final class Planner {
         this.mostRows = mostRows;
     }
 
-    public Plan plan(Filter filter) {
-        return plan(filter, _ -> {});
-    }
-
     /** @param memory claims the heap for all the keys that the plan may seek, before any is made */
     public Plan plan(Filter filter, LongConsumer memory) {
         long room = reader.context().scheduler().heap().sizeOf(HeapAccount.PLANS);

@@ -48,16 +48,18 @@ final class FileTest implements Sieve {
             }
         }
         List<Column> columns = Columns.of(filter);
-        Predicate<Object[]> test = RowTest.of(filter, columns);
         RoaringBitmap wanted = new RoaringBitmap();
-        UnreadableValues.readOnly(live, file, columns, room, (row, position) -> {
-            if (position % ROWS_PER_STEP == 0) {
-                scheduler.betweenSteps();
-            }
-            if (test.test(row)) {
-                wanted.add(position);
-            }
-        });
+        try (ReadRoom keys = room.part()) {
+            Predicate<Object[]> test = RowTest.of(filter, columns, new QueryKeys(keys));
+            UnreadableValues.readOnly(live, file, columns, room, (row, position) -> {
+                if (position % ROWS_PER_STEP == 0) {
+                    scheduler.betweenSteps();
+                }
+                if (test.test(row)) {
+                    wanted.add(position);
+                }
+            });
+        }
         return wanted;
     }
 

@@ -102,6 +102,7 @@ final class IndexWalk implements Streams.Sequel {
      */
     IndexWalk(
             PinnedRead read,
+            QueryKeys keys,
             Path path,
             Filter filter,
             List<Query.Order> order,
@@ -114,9 +115,9 @@ final class IndexWalk implements Streams.Sequel {
         this.path = path;
         this.filter = filter;
         this.columns = Columns.union(columns, Columns.of(unproven));
-        this.order = new SortKeys(order, columns);
-        this.firstTerm = new SortKeys(List.of(path.order()), columns);
-        this.rest = RowTest.of(unproven, this.columns);
+        this.order = keys.ofOrder(order, columns);
+        this.firstTerm = keys.ofOrder(List.of(path.order()), columns);
+        this.rest = RowTest.of(unproven, this.columns, keys);
         this.ofOneValue = ofOneValue;
         this.start = start;
         this.budget = budget;

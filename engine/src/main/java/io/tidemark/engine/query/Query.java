@@ -42,15 +42,31 @@ public record Query(
 
     /** Claims heap for a query as it finds out what it needs. Each claim lasts until the answer ends. */
     public interface Memory {
-        Memory UNCOUNTED = new Memory() {};
+        /** For a caller that is alone in its process, such as a test. */
+        Memory UNCOUNTED = new Memory() {
+            @Override
+            public void forSearch(long keyBytes) {}
+
+            @Override
+            public void forScan() {}
+
+            @Override
+            public void forManyMatches() {}
+
+            @Override
+            public void forSort(long bytes) {}
+        };
 
         /** For a search of many entries, and for its keys. */
-        default void forSearch(long keyBytes) {}
+        void forSearch(long keyBytes);
 
-        default void forScan() {}
+        void forScan();
+
+        /** For a search that has proved long, though its answer may be short. It waits its turn. */
+        void forManyMatches();
 
         /** @param bytes of all the rows and groups that it holds to put them in order */
-        default void forSort(long bytes) {}
+        void forSort(long bytes);
     }
 
     /**

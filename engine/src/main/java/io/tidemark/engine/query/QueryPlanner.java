@@ -2,6 +2,7 @@ package io.tidemark.engine.query;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Address;
@@ -44,6 +45,8 @@ final class QueryPlanner {
     /** A small run size in the settings gives small windows too, so that tests with few rows meet many. */
     private static final int WINDOW_BYTES_PER_SMALL_RUN_ROW = 1024;
 
+    private static final int MANY_MATCHES = 1 << 15;
+
     private static final int MOST_PASSES_OVER_WHOLE_ROWS = 4;
     private static final int BYTES_BESIDE_A_VALUE = 32;
 
@@ -57,7 +60,10 @@ final class QueryPlanner {
     private final Schema schema;
     private final List<Column> wanted;
     private final SortedRows.Room room;
+    private final ReadRoom roomOfKeys;
+    private final QueryKeys keys;
     private boolean explaining = true;
+    private long matchesRead;
 
     QueryPlanner(PinnedRead read, Query query, boolean inAnyOrder, Query.Memory memory) {
         this.read = read;
@@ -67,6 +73,8 @@ final class QueryPlanner {
         this.schema = read.state().schema();
         this.wanted = read.columns();
         NodeContext context = read.reader().context();
+        this.roomOfKeys = ReadRoom.patientIn(context.scheduler(), HeapAccount.QUERY_KEYS);
+        this.keys = new QueryKeys(roomOfKeys);
         int windows = query.limitBy() == null ? 1 : 2;
         this.room = new SortedRows.Room(
                 Math.min(
@@ -76,6 +84,10 @@ final class QueryPlanner {
     }
 
     RowStream rowsAfter(long address) {
+        return Streams.closing(plan(address), roomOfKeys::close);
+    }
+
+    private RowStream plan(long address) {
         IndexChoice choice = new IndexChoice(read, memory);
         Filter where = query.where();
         List<Column> whole = Columns.union(wanted, query.sourcesOfOrder());
@@ -235,10 +247,10 @@ final class QueryPlanner {
         // A group's count depends on the earlier pages too.
         FirstOfGroups first = new FirstOfGroups(
                 walked(path, filter, narrowing, columns, null, choice),
-                new SortKeys(groups.asOrder(), columns),
+                keys.ofOrder(groups.asOrder(), columns),
                 groups.rows(),
                 room);
-        Comparator<Row> order = new SortKeys(query.orderBy(), columns).comparator();
+        Comparator<Row> order = keys.ofOrder(query.orderBy(), columns).comparator();
         return orElse(
                 Streams.filter(first, row -> after == null || order.compare(row, after) > 0),
                 first::gaveUp,
@@ -261,14 +273,15 @@ final class QueryPlanner {
                         : narrowing.rows().getAsLong() / 4;
         explain(() -> "Reads the index " + Narrowing.describe(path.narrowing().search()) + " in the order of "
                 + path.order() + testsOf(path.narrowing().rest(filter)));
-        IndexWalk walk = new IndexWalk(read, path, filter, query.orderBy(), columns, after, budget, (tied, start) -> {
-            IndexChoice again = choice.again();
-            Narrowing ofValue = again.choose(tied, columns).orElse(path.narrowing());
-            IndexWalk.Path further = pathFor(tied, ofValue, columns, again);
-            return further == null
-                    ? sorted(tied, ofValue, columns, columns.size(), start)
-                    : walked(further, tied, ofValue, columns, start, again);
-        });
+        IndexWalk walk =
+                new IndexWalk(read, keys, path, filter, query.orderBy(), columns, after, budget, (tied, start) -> {
+                    IndexChoice again = choice.again();
+                    Narrowing ofValue = again.choose(tied, columns).orElse(path.narrowing());
+                    IndexWalk.Path further = pathFor(tied, ofValue, columns, again);
+                    return further == null
+                            ? sorted(tied, ofValue, columns, columns.size(), start)
+                            : walked(further, tied, ofValue, columns, start, again);
+                });
         return orElse(walk.rows(), walk::gaveUp, after, last -> {
             read.explain(
                     () -> "Too few of the rows in that order matched, so the rest are found by the filter and sorted");
@@ -310,9 +323,9 @@ final class QueryPlanner {
         explain(() -> "Keeps the first " + groups.rows() + " of each " + textOf(groups.terms())
                 + (query.orderBy().isEmpty() ? "" : ", by " + textOf(query.orderBy())));
         SortedRows.Shape byGroup = new SortedRows.Shape(
-                new SortKeys(groups.asOrder(), columns),
+                keys.ofOrder(groups.asOrder(), columns),
                 groups.rows(),
-                new SortKeys(query.orderBy(), columns),
+                keys.ofOrder(query.orderBy(), columns),
                 inAnyOrder ? List.of() : columns,
                 ReadOptions.NO_LIMIT);
         Supplier<RowStream> first = () -> new SortedRows(matches::inAnyOrder, byGroup, null, room);
@@ -320,11 +333,11 @@ final class QueryPlanner {
     }
 
     private RowStream inOrder(Supplier<RowStream> rows, List<Column> columns, int keptColumns, @Nullable Row after) {
-        SortKeys order = new SortKeys(query.orderBy(), columns);
+        SortKeys order = keys.ofOrder(query.orderBy(), columns);
         return new SortedRows(
                 rows,
                 new SortedRows.Shape(
-                        new SortKeys(List.of(), columns),
+                        keys.ofOrder(List.of(), columns),
                         Long.MAX_VALUE,
                         order,
                         columns.subList(0, keptColumns),
@@ -372,7 +385,7 @@ final class QueryPlanner {
         private LongPredicate filesToScan(Filter filter) {
             memory.forScan();
             read.checkUnits(Columns.of(filter));
-            Plan plan = new Planner(read.reader(), read.state(), read.instant()).plan(filter);
+            Plan plan = new Planner(read.reader(), read.state(), read.instant()).plan(filter, memory::forSearch);
             return plan.narrows() ? plan.candidates()::contains : _ -> true;
         }
 
@@ -400,8 +413,14 @@ final class QueryPlanner {
                             ReadOptions.NO_LIMIT);
         }
 
-        private RowStream tested(RowStream rows) {
-            Predicate<Object[]> test = RowTest.of(rest, columns);
+        private RowStream tested(RowStream found) {
+            RowStream rows = Streams.map(found, row -> {
+                if (++matchesRead == MANY_MATCHES) {
+                    memory.forManyMatches();
+                }
+                return row;
+            });
+            Predicate<Object[]> test = RowTest.of(rest, columns, keys);
             return rest.conjuncts().isEmpty() ? rows : Streams.filter(rows, row -> test.test(row.values()));
         }
     }

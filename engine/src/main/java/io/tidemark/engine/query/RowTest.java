@@ -2,10 +2,11 @@ package io.tidemark.engine.query;
 
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.format.key.KeyBatchBuilder;
-import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.key.KeyVisitor;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** A filter as a test of rows.  For one thread. */
@@ -13,23 +14,24 @@ final class RowTest {
     private RowTest() {}
 
     /** The rows must have the filter's sources among their columns. */
-    static Predicate<Object[]> of(Filter filter, List<Column> columns) {
-        return is(true, filter, columns);
+    static Predicate<Object[]> of(Filter filter, List<Column> columns, QueryKeys keys) {
+        return is(true, filter, term -> keys.ofTerm(term, columns));
     }
 
     /** SQL's third value is neither. */
-    private static Predicate<Object[]> is(boolean outcome, Filter filter, List<Column> columns) {
+    private static Predicate<Object[]> is(boolean outcome, Filter filter, Function<IndexTerms, KeyBatchBuilder> keys) {
         return switch (filter) {
-            case Filter.Not not -> is(!outcome, not.negated(), columns);
-            case Filter.AllOf all -> joined(outcome, outcome, all.terms(), columns);
-            case Filter.AnyOf any -> joined(!outcome, outcome, any.alternatives(), columns);
-            case Filter.Comparison comparison -> new OfTerm(comparison, outcome, columns);
+            case Filter.Not not -> is(!outcome, not.negated(), keys);
+            case Filter.AllOf all -> joined(outcome, outcome, all.terms(), keys);
+            case Filter.AnyOf any -> joined(!outcome, outcome, any.alternatives(), keys);
+            case Filter.Comparison comparison -> new OfTerm(comparison, outcome, keys.apply(comparison.term()));
         };
     }
 
-    private static Predicate<Object[]> joined(boolean all, boolean outcome, List<Filter> parts, List<Column> columns) {
+    private static Predicate<Object[]> joined(
+            boolean all, boolean outcome, List<Filter> parts, Function<IndexTerms, KeyBatchBuilder> keys) {
         List<Predicate<Object[]>> tests =
-                parts.stream().map(part -> is(outcome, part, columns)).toList();
+                parts.stream().map(part -> is(outcome, part, keys)).toList();
         return row -> {
             for (Predicate<Object[]> test : tests) {
                 if (test.test(row) != all) {
@@ -47,8 +49,8 @@ final class RowTest {
         private boolean matched;
         private boolean sawNull;
 
-        OfTerm(Filter.Comparison comparison, boolean outcome, List<Column> columns) {
-            this.keys = comparison.term().keysOfRows(columns, new KeyBuffer());
+        OfTerm(Filter.Comparison comparison, boolean outcome, KeyBatchBuilder keys) {
+            this.keys = keys;
             this.test = new TermTest(comparison);
             this.outcome = outcome;
         }

@@ -1,5 +1,7 @@
 package io.tidemark.engine.query;
 
+import io.tidemark.core.Allowance;
+import io.tidemark.core.HighWater;
 import io.tidemark.engine.lookup.Row;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.key.TextFunction;
@@ -13,20 +15,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives rows keys whose unsigned bytes are in the wanted order. No key begins with another, so more may follow. For one thread. */
 final class SortKeys {
+    /** Beside its window, a sort holds its bounds and the row in hand. */
+    private static final int COPIES_OF_A_KEY = 4;
+
     private record Part(
             TermValue value, Type type, @Nullable TextMapper functions, boolean descending) {}
 
     private final List<Part> parts;
-    private final KeyBuffer buffer = new KeyBuffer();
+    private final KeyBuffer buffer;
+    private final HighWater copies;
 
-    SortKeys(List<Query.Order> order, List<Column> columns) {
+    SortKeys(List<Query.Order> order, List<Column> columns, Allowance memory) {
+        this.buffer = new KeyBuffer(memory);
+        this.copies = new HighWater(memory);
         this.parts = order.stream()
                 .map(one -> {
                     List<TextFunction> functions = one.term().functions().get(0);
                     return new Part(
                             TermValue.of(one.term(), columns),
                             one.term().values().getFirst().type(),
-                            functions == null ? null : new TextMapper(functions),
+                            functions == null ? null : new TextMapper(functions, memory),
                             one.descending());
                 })
                 .toList();
@@ -50,6 +58,7 @@ final class SortKeys {
                 }
             }
         }
+        copies.reach((long) COPIES_OF_A_KEY * buffer.sizeInBytes());
         return Arrays.copyOf(buffer.batch().bytes(), buffer.sizeInBytes());
     }
 

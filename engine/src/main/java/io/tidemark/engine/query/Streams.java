@@ -46,6 +46,30 @@ final class Streams {
         };
     }
 
+    /** @param closing is run when it is closed, and when it ends or fails */
+    static RowStream closing(RowStream rows, Runnable closing) {
+        return new RowStream() {
+            @Override
+            protected @Nullable Row read() {
+                Row row = null;
+                try {
+                    row = rows.hasNext() ? rows.next() : null;
+                    return row;
+                } finally {
+                    if (row == null) {
+                        closing.run();
+                    }
+                }
+            }
+
+            @Override
+            public void close() {
+                rows.close();
+                closing.run();
+            }
+        };
+    }
+
     static RowStream filter(RowStream rows, Predicate<Row> test) {
         return map(rows, row -> test.test(row) ? row : null);
     }

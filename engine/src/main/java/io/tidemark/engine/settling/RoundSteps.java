@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 record RoundSteps(Term term, Job job, RangeOwners keepers, Set<Long> unfit, RoundPlan plan) {
     private static final int DOUBTS_PER_KEY = 8;
+    private static final int FEW_DOUBTS = 1 << 16;
 
     /**
      * Runs and records a round. Returns how many keys it has settled, or nothing if it had better begin again.
@@ -164,10 +165,13 @@ record RoundSteps(Term term, Job job, RangeOwners keepers, Set<Long> unfit, Roun
                         .collect(Collectors.joining("", keepers.termName(), ""));
     }
 
+    /** More would cost every reader more than one scan of the table's keys costs this round. */
     private long mostInDoubt(int ranges) {
+        long scanned = Math.max(FEW_DOUBTS, job.snapshot().files().stored().rows());
         return plan.hashed() instanceof KeyPart part
                         && part.places().size() < part.key().size()
-                ? DOUBTS_PER_KEY * plan.keyCount() / ranges + term.settings().taskRows()
+                ? DOUBTS_PER_KEY * plan.keyCount() / ranges
+                        + Math.min(scanned, term.settings().taskRows())
                 : 0;
     }
 

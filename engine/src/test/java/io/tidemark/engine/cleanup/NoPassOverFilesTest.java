@@ -95,7 +95,7 @@ class NoPassOverFilesTest {
                         IndexTerms.of(List.of(SCHEMA.columns().getFirst())), List.of(7L));
 
                 assertThat(new Planner(server.reader("t"), table, table.instant())
-                                .plan(seven)
+                                .plan(seven, _ -> {})
                                 .files())
                         .extracting(file -> file.source().location())
                         .containsExactly(REAL);

@@ -45,7 +45,7 @@ class PlannerTest {
         assertThat(now.files()).map(DataFile::id).containsExactly(1L);
         assertThat(now.positions()).contains(new TreeMap<>(Map.of(1L, RoaringBitmap.bitmapOf(1))));
         assertThat(new Planner(table.reader, table.fresh(), before)
-                        .plan(is("postcode", "N2"))
+                        .plan(is("postcode", "N2"), _ -> {})
                         .positions()
                         .orElseThrow())
                 .isEqualTo(Map.of(0L, RoaringBitmap.bitmapOf(1), 1L, RoaringBitmap.bitmapOf(1)));
@@ -103,7 +103,7 @@ class PlannerTest {
     }
 
     private Plan plan(Filter filter) {
-        return new Planner(table.reader, table.fresh(), table.fresh().instant()).plan(filter);
+        return new Planner(table.reader, table.fresh(), table.fresh().instant()).plan(filter, _ -> {});
     }
 
     private Filter is(String column, Object value) {

@@ -1,6 +1,5 @@
 package io.tidemark.format.key;
 
-import io.tidemark.core.Allowance;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.schema.Type;
@@ -55,7 +54,7 @@ public final class KeyBatchBuilder {
         this.splitter = KeySplitter.of(functions, parts.length);
         this.values = new Object[parts.length];
         this.elements = splitter != null || keyColumns.stream().anyMatch(Column::inList)
-                ? new ElementKeys(keyColumns, keys, Allowance.CLAIMED)
+                ? new ElementKeys(keyColumns, keys, keys.memory())
                 : null;
         List<Integer> rowIds = rowColumns.stream().map(Column::id).toList();
         for (int i = 0; i < parts.length; i++) {
@@ -73,7 +72,7 @@ public final class KeyBatchBuilder {
                     column.inList(),
                     flat.get(i).type(),
                     mapKeys.containsKey(i) ? KeyedValues.reader(column, Objects.requireNonNull(mapKeys.get(i))) : null,
-                    applied == null ? null : new TextMapper(applied));
+                    applied == null ? null : new TextMapper(applied, keys.memory()));
         }
     }
 

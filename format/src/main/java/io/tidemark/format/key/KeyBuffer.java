@@ -64,6 +64,11 @@ public final class KeyBuffer {
         this.memory = memory;
     }
 
+    /** What helps to fill it asks the same. */
+    public Allowance memory() {
+        return memory;
+    }
+
     /** For values that are to be read back, and not compared. */
     public static KeyBuffer keepingSignedZeros() {
         return keepingSignedZeros(Allowance.CLAIMED);

@@ -1,5 +1,6 @@
 package io.tidemark.format.key;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.format.schema.RawText;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
@@ -8,11 +9,13 @@ import java.util.List;
 /** Applies some functions to text, the first one first. For one thread. */
 public final class TextMapper {
     private final Replacements[] steps;
+    private final Allowance memory;
     private byte[] result = {};
     private byte[] spare = {};
 
     /** There must be at least one. */
-    public TextMapper(List<TextFunction> functions) {
+    public TextMapper(List<TextFunction> functions, Allowance memory) {
+        this.memory = memory;
         steps = functions.stream().map(TextFunction::replacements).toArray(Replacements[]::new);
     }
 
@@ -45,7 +48,7 @@ public final class TextMapper {
 
     private int apply(Replacements step, byte[] text, int start, int end) {
         int most = Math.multiplyExact(Replacements.MOST_GROWTH, end - start);
-        byte[] target = spare.length < most ? new byte[most] : spare;
+        byte[] target = spare.length < most ? memory.spend(most - spare.length, () -> new byte[most]) : spare;
         spare = result;
         result = target;
         return step.apply(text, start, end, target);

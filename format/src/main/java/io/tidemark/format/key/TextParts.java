@@ -9,6 +9,9 @@ import java.util.List;
 public final class TextParts {
     public static final int TRIGRAM = 3;
 
+    /** A listed part takes fifty times its bytes, and a search needs only a few. */
+    public static final int MOST_LISTED = 1024;
+
     /** Letters, marks and decimal digits. The table is frozen, as those of {@link TextFunction} are. */
     private static final class WordCharacters {
         static final BitSet OF_UNICODE_16 = new BitSet();
@@ -31,12 +34,12 @@ public final class TextParts {
         this.words = function == TextFunction.WORDS_16;
     }
 
-    /** In order, and equal ones too, of a text that the function has replaced the characters of. */
+    /** The first ones in order, and equal ones too, of a text that the function has replaced the characters of. */
     public static List<Object> of(TextFunction function, Object text) {
         byte[] bytes = RawText.bytesOf(text);
         TextParts parts = new TextParts(function);
         List<Object> all = new ArrayList<>();
-        for (parts.begin(bytes, 0, bytes.length); parts.next(); ) {
+        for (parts.begin(bytes, 0, bytes.length); all.size() < MOST_LISTED && parts.next(); ) {
             all.add(RawText.orString(bytes, parts.start, parts.end - parts.start));
         }
         return all;

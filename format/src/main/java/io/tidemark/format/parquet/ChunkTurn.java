@@ -3,6 +3,7 @@ package io.tidemark.format.parquet;
 import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
+import io.tidemark.core.HeapLimit;
 import io.tidemark.core.NoRoomException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.parquet.footer.Chunk;
@@ -12,7 +13,6 @@ import io.tidemark.format.parquet.read.ChunkValues;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,13 +28,13 @@ final class ChunkTurn implements Allowance {
     private static final int COPIES_OF_A_PAGE = 4;
 
     private final StoredFile file;
-    private final Allowance heap;
+
     private final long share;
     private long taken;
 
     private ChunkTurn(StoredFile file, long share) {
         this.file = file;
-        this.heap = file.heapRoom();
+
         this.share = share;
     }
 
@@ -63,7 +63,7 @@ final class ChunkTurn implements Allowance {
         try {
             return HeapGate.during(
                             scheduler,
-                            Math.min(share, HeapGate.CAPACITY),
+                            Math.min(share, HeapLimit.MOST_BYTES),
                             "the pages of " + file.location(),
                             () -> Optional.ofNullable(reading.apply(this)))
                     .orElse(null);
@@ -81,20 +81,11 @@ final class ChunkTurn implements Allowance {
 
     @Override
     public void take(long bytes) {
-        count(bytes);
-        heap.take(bytes);
-    }
 
-    @Override
-    public <T> T spend(long bytes, Supplier<T> allocation) {
-        count(bytes);
-        return heap.spend(bytes, allocation);
-    }
-
-    private void count(long bytes) {
         taken += bytes;
         if (isOutgrown()) {
             throw new NoRoomException(ErrorCode.UNAVAILABLE, "The pages are larger than the reader's share");
         }
+        file.limitOfPages().check(taken);
     }
 }

@@ -5,6 +5,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.HeapGate;
+import io.tidemark.core.HeapLimit;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.ReadRoom;
@@ -253,7 +254,7 @@ public final class ParquetFiles {
     public void requireIntact(ParquetSource source) {
         Footer footer = footer(source);
         if (source.digest() == null) {
-            IntactFile.require(stored(source), footer, scheduler::giveWay);
+            IntactFile.require(stored(source), footer, scheduler);
         } else if (BlockSums.take(stored(source).store(), source).isEmpty()) {
             throw new DamagedObjectException(source.location(), "its bytes are not those that were committed");
         }
@@ -268,12 +269,14 @@ public final class ParquetFiles {
     private void requireSoundPages(StoredFile file, Footer footer) {
         footer.groups().stream()
                 .flatMap(group -> group.chunks().stream())
-                .forEach(chunk -> PageStream.requireSound(file, chunk, scheduler::giveWay));
+                .forEach(chunk -> PageStream.requireSound(file, chunk, scheduler));
     }
 
     /** As {@link ParquetReader#fetch}. If the footer is not cached, its read brings the page indexes too. */
     public List<Object[]> fetch(ParquetSource source, List<Column> columns, int[] ascendingPositions) {
-        return fetch(source, columns, ascendingPositions, ReadRoom.uncounted());
+        try (ReadRoom room = ReadRoom.ofReader(scheduler)) {
+            return fetch(source, columns, ascendingPositions, room);
+        }
     }
 
     /** The rows stay charged to the room. */
@@ -561,8 +564,9 @@ public final class ParquetFiles {
     }
 
     private <T> T inTurn(HeapAccount account, int footerBytes, Supplier<T> work) {
-        long estimate =
-                Math.min(HEAP_PER_FOOTER_BYTE * footerBytes, scheduler.heap().sizeOf(account));
+        long estimate = Math.max(
+                Math.min(HEAP_PER_FOOTER_BYTE * footerBytes, scheduler.heap().sizeOf(account)),
+                Math.min((long) Trailer.DECODED_BYTES_PER_BYTE * footerBytes, HeapLimit.MOST_BYTES));
         return footerBytes > SMALL_FOOTER_BYTES
                 ? HeapGate.during(scheduler, scheduler.heap().claim(account), estimate, work)
                 : work.get();

@@ -1,6 +1,8 @@
 package io.tidemark.format.parquet;
 
 import io.tidemark.core.Allowance;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.NoRoomException;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyEncoder;
@@ -18,6 +20,7 @@ import io.tidemark.format.schema.FieldPaths;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -61,27 +64,42 @@ public final class ParquetReader {
         return binding.unchecked() ? scan.markingUnreadable(carried) : scan;
     }
 
-    /** Every row, in order, through about 32 MB of buffer and one decoded page for each column. */
-    public Iterator<Object[]> rows(List<Column> columns) {
-        return rows(columns, file.stored().heapRoom());
+    /** Every row, in order, through about 32 MB of buffer and one decoded page for each column. Close it if you stop early. */
+    public RowScan rows(List<Column> columns) {
+        return rowsSkipping(columns, position -> false);
     }
 
     public Iterator<Object[]> rows(List<Column> columns, Allowance memory) {
-        return new RowScan(file, project(columns), memory, position -> false);
+        return new RowScan(file, project(columns), memory, () -> {}, position -> false);
     }
 
     /** A dead row comes with no values, so one that cannot be read does not take the others with it. */
-    public Iterator<Object[]> rowsSkipping(List<Column> columns, IntPredicate dead) {
-        return rowsSkipping(columns, dead, ReadRoom.uncounted());
+    public RowScan rowsSkipping(List<Column> columns, IntPredicate dead) {
+        ReadRoom room = ReadRoom.ofReader(file.scheduler());
+        return new RowScan(file, project(columns), file.stored().limitOfPages().on(room), room::close, dead);
     }
 
     public Iterator<Object[]> rowsSkipping(List<Column> columns, IntPredicate dead, ReadRoom room) {
-        return new RowScan(file, project(columns), room.after(file.stored().heapRoom()), dead);
+        return new RowScan(file, project(columns), file.stored().limitOfPages().on(room), () -> {}, dead);
     }
 
     /** One row for each position, reading only the pages that hold them. */
     public List<Object[]> fetch(List<Column> columns, int[] ascendingPositions) {
-        return fetch(columns, ascendingPositions, ReadRoom.uncounted());
+        try (ReadRoom room = ReadRoom.ofReader(file.scheduler())) {
+            return fetch(columns, ascendingPositions, room);
+        }
+    }
+
+    /** Empty if the rows prove to take more than so many bytes. */
+    public Optional<List<Object[]>> fetchUpTo(long mostBytes, List<Column> columns, int[] ascendingPositions) {
+        try (ReadRoom room = ReadRoom.ofReader(file.scheduler())) {
+            return Optional.of(fetch(columns, ascendingPositions, room.part(mostBytes)));
+        } catch (NoRoomException refusal) {
+            if (refusal.code() != ErrorCode.TOO_LARGE) {
+                throw refusal;
+            }
+            return Optional.empty();
+        }
     }
 
     List<Object[]> fetch(List<Column> columns, int[] ascendingPositions, ReadRoom room) {

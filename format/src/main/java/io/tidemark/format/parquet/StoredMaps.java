@@ -3,6 +3,7 @@ package io.tidemark.format.parquet;
 import io.tidemark.core.Allowance;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ReadCache;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.identity.ContentDigest;
@@ -78,8 +79,9 @@ public record StoredMaps(ObjectStore store, Scheduler scheduler, ReadCache cache
 
     private Sought load(Key key) {
         Optional<FileMap> map;
-        try {
-            map = Optional.of(FileMap.decode(store.get(key.location()), key.location(), identityOf(key.origin())));
+        try (ReadRoom room = ReadRoom.ofReader(scheduler)) {
+            map = Optional.of(
+                    FileMap.decode(store.get(key.location()), key.location(), identityOf(key.origin()), room));
         } catch (TidemarkException unusable) {
             map = Optional.empty();
         }

@@ -1,5 +1,6 @@
 package io.tidemark.format.run;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.key.KeyBatchBuilder;
 import io.tidemark.format.key.KeyBuffer;
@@ -309,7 +310,8 @@ public record IndexTerms(List<Column> fields, Map<Integer, List<TextFunction>> f
         List<Object> words = TextParts.of(TextFunction.WORDS_16, mapped);
         if (words.size() != 1) {
             throw ErrorCode.INVALID.error("Cannot look for '" + Values.abbreviate(text.toString()) + "' in '"
-                    + valueOf(term).name() + "': it has " + words.size()
+                    + valueOf(term).name() + "': it has "
+                    + (words.size() == TextParts.MOST_LISTED ? "many" : words.size())
                     + " words, not one. A query can ask for several with AND.");
         }
         return words.get(0);
@@ -318,7 +320,7 @@ public record IndexTerms(List<Column> fields, Map<Integer, List<TextFunction>> f
     /** A text with its characters replaced by a term's functions, and not split. */
     public Object mapped(int term, Object text) {
         List<TextFunction> applied = functions.get(term);
-        return applied == null ? text : new TextMapper(applied).apply(text);
+        return applied == null ? text : new TextMapper(applied, Allowance.CLAIMED).apply(text);
     }
 
     /** Whether the keys are byte for byte those of these columns. */

@@ -3,8 +3,9 @@ package io.tidemark.format.run;
 import io.tidemark.core.Allowance;
 import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
-import io.tidemark.core.HeapRoom;
+import io.tidemark.core.HeapLimit;
 import io.tidemark.core.ReadCache;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
 import java.util.ArrayList;
@@ -103,9 +104,10 @@ public final class RunMerger {
             int mostReadBytes,
             Supplier<String> newLocation) {
         try (ShardWriter writer = new ShardWriter(store, scheduler, newLocation, layout, limits, RunUse.FINAL);
-                Heap.Claim memory = scheduler.heap().claim(HeapAccount.MERGES)) {
+                Heap.Claim memory = scheduler.heap().claim(HeapAccount.MERGES);
+                ReadRoom keys = ReadRoom.ofReader(scheduler)) {
             Workspace workspace = Workspace.take(layout, limits, writer);
-            List<MergeCursor> cursors = cursors(layout, from, to, workspace.blocks(inputs), open);
+            List<MergeCursor> cursors = cursors(layout, from, to, workspace.blocks(inputs), open, keys);
             writer.cutForErasure(cursors.stream()
                     .mapToLong(cursor -> cursor.renumbering.end())
                     .max()
@@ -164,9 +166,10 @@ public final class RunMerger {
     }
 
     private List<MergeCursor> cursors(
-            Layout layout, Cut from, @Nullable Cut to, List<Block> blocks, IntFunction<Input> open) {
-        Allowance memory =
-                new HeapRoom("the keys of a merge, which are too long for a sorted index but not for a hash index");
+            Layout layout, Cut from, @Nullable Cut to, List<Block> blocks, IntFunction<Input> open, ReadRoom keys) {
+        Allowance memory = new HeapLimit(
+                        "the keys of a merge, which are too long for a sorted index but not for a hash index")
+                .on(keys);
         return readEach(blocks.size(), number -> {
             Input input = open.apply(number);
             MergeCursor cursor = new MergeCursor(

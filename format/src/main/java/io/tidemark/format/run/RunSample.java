@@ -13,6 +13,11 @@ public final class RunSample {
     /** Packing takes about this much more than the logarithm of a mean gap. */
     private static final double BITS_OF_PACKING = 1.5;
 
+    /** In the map of hashes, and in both runs. */
+    private static final int BYTES_BESIDE_A_KEY = 128;
+
+    private static final int BYTES_BESIDE_AN_ENTRY = 24;
+
     private record Seen(int lastFile, int files) {}
 
     private final Layout layout;
@@ -50,6 +55,11 @@ public final class RunSample {
                 byHash.put(hash, new Seen(file, before == null ? 1 : before.files + 1));
             }
         }
+    }
+
+    /** What it takes of the heap. Its runs' buffers grow by doubling. */
+    public long memoryBytes() {
+        return (long) BYTES_BESIDE_A_KEY * byHash.size() + BYTES_BESIDE_AN_ENTRY * entries + 3 * keyBytes;
     }
 
     public long entries() {

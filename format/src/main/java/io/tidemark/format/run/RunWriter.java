@@ -4,6 +4,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.HighWater;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.parquet.FooterPacks;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Indexes files: the one routine behind backfill, stragglers and compaction. Its memory is bounded for any input. It is safe to share, and worth sharing, since it keeps its buffers between calls. */
 public final class RunWriter {
+    private static final long USUAL_READER_BYTES = 48 << 20;
+
     private final KeptPieces store;
     private final ExternalSort sort;
     private final Scheduler scheduler;
@@ -160,10 +163,18 @@ public final class RunWriter {
         return sort.storing(shape).sort(index.layout(), keys, use, newLocation, computed);
     }
 
-    /** A file's pages cannot be made smaller, so caches, sorts and merges make do with less. */
+    /**
+     * A file's pages cannot be made smaller, so caches, sorts and merges make do with less. A worker's slots bound the sum of usual
+     * files, which therefore never wait. One that takes more waits for that like any reader.
+     */
     private void runCounted(KeyScan scan, int from, int to, Consumer<KeyBatch> sink) {
-        try (Heap.Claim pages = scheduler.heap().claim(HeapAccount.BUILD_BUFFERS)) {
-            HighWater claimed = new HighWater(bytes -> pages.set(pages.bytes() + bytes));
+        try (Heap.Claim pages = scheduler.heap().claim(HeapAccount.BUILD_BUFFERS);
+                ReadRoom beyond = ReadRoom.ofReader(scheduler)) {
+            HighWater claimed = new HighWater(bytes -> {
+                long usual = Math.min(bytes, USUAL_READER_BYTES - pages.bytes());
+                pages.set(pages.bytes() + usual);
+                beyond.take(bytes - usual);
+            });
             AtomicLong taken = new AtomicLong();
             scan.countedIn(bytes -> claimed.reach(taken.addAndGet(bytes))).run(from, to, sink);
         }

@@ -4,7 +4,6 @@ import io.tidemark.core.Allowance;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
-import io.tidemark.core.HeapRoom;
 import io.tidemark.core.Lookahead;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
@@ -12,6 +11,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetReader;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TimesOfDay;
 import io.tidemark.format.parquet.footer.FileField;
@@ -95,7 +95,7 @@ public final class RowInput {
     /** The same for a file whose path gives some of its values. */
     public Iterator<Object[]> readParquet(
             ObjectStore store, String location, List<Column> columns, Function<FileOutline, Binding> bind) {
-        return readParquet(store, location, columns, bind, new HeapRoom("the decoded pages of the Parquet file"));
+        return readParquet(store, location, columns, bind, null);
     }
 
     public Iterator<Object[]> readParquet(ObjectStore store, String location, List<Column> columns, Allowance memory) {
@@ -107,7 +107,7 @@ public final class RowInput {
             String location,
             List<Column> columns,
             Function<FileOutline, Binding> bind,
-            Allowance memory) {
+            @Nullable Allowance memory) {
         ParquetFiles files = new ParquetFiles(store, scheduler, new ReadCache(scheduler, FOOTER_CACHE_BYTES));
         Schema schema = new Schema(columns, rules.deciding());
         Omissions omissions = Objects.requireNonNullElseGet(rules.omissions(), Omissions::new);
@@ -116,8 +116,10 @@ public final class RowInput {
         binding.constants().forEach((id, text) -> rules.checkSpelling(schema.column(id), text));
         ParquetSource file = blamingInput(() -> files.inspectValues(location, schema, fields -> binding));
         // Some faults show only in whole rows.
-        Iterator<Object[]> rows = blamingInput(() ->
-                files.open(file.withBinding(file.binding().withUnchecked(true))).rows(columns, memory));
+        Iterator<Object[]> rows = blamingInput(() -> {
+            ParquetReader reader = files.open(file.withBinding(file.binding().withUnchecked(true)));
+            return memory == null ? reader.rows(columns) : reader.rows(columns, memory);
+        });
         rules.checkParquet(columns, outline);
         Map<String, String> units = unitsIn(outline, columns);
         omissions.units().forEach(units::putIfAbsent);

@@ -1,5 +1,6 @@
 package io.tidemark.format.vector;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds deletes in shards, in three steps that each read what they lack together: heads, blocks and digests. */
 public final class DeleteLogReader {
+    /** Until the key of its row has been compared. */
+    public static final int BYTES_PER_DOUBT = 150;
+
     private static final int PARALLEL_SHARDS = 32;
     private static final int PARALLEL_FILTERS = 8;
     /** Each false hit costs a block. At 4 bytes a delete, one row in 1,700 is one. */
@@ -57,7 +61,7 @@ public final class DeleteLogReader {
     }
 
     /** The deletes of single rows, as address, instant and doubt, in no order. What it reads stays cached. */
-    public DigestRows of(List<DeleteLogShard> shards, long[] ascendingAddresses) {
+    public DigestRows of(List<DeleteLogShard> shards, long[] ascendingAddresses, Allowance memory) {
         AddressRanges all = AddressRanges.exactly(ascendingAddresses);
         List<DeleteLogShard> touched = touched(shards, all);
         if (touched.isEmpty()) {
@@ -70,12 +74,12 @@ public final class DeleteLogReader {
             blocks.addAll(blocksIn(
                     head, passing(head.shard(), all, filters.get(head.shard().slice()))));
         }
-        return blocks.isEmpty() ? new DigestRows() : read(blocks, true);
+        return blocks.isEmpty() ? new DigestRows() : read(blocks, true, memory);
     }
 
     /** The same for long ranges, which would push the blocks of lookups out of the cache. */
     public DigestRows in(List<DeleteLogShard> shards, AddressRanges ranges) {
-        return read(blocksIn(heads(touched(shards, ranges), false), ranges), false);
+        return read(blocksIn(heads(touched(shards, ranges), false), ranges), false, Allowance.CLAIMED);
     }
 
     /**
@@ -95,7 +99,7 @@ public final class DeleteLogReader {
             long end = block < firsts.length ? firsts[block] : Long.MAX_VALUE;
             if (end > start) {
                 AddressRanges stretch = ranges.within(start, end);
-                stretches.add(() -> read(blocksIn(heads, stretch), false));
+                stretches.add(() -> read(blocksIn(heads, stretch), false, Allowance.CLAIMED));
                 start = end;
             }
         }
@@ -181,7 +185,7 @@ public final class DeleteLogReader {
         return (mixed ^ mixed >>> Integer.SIZE) * MIXER >>> (Long.SIZE - KeyHash.BITS);
     }
 
-    private DigestRows read(List<Section> blocks, boolean keep) {
+    private DigestRows read(List<Section> blocks, boolean keep, Allowance memory) {
         Iterator<ByteBuffer> bodies = open(blocks, keep).iterator();
         List<Section> doubted = new ArrayList<>();
         List<Doubt> doubts = new ArrayList<>();
@@ -196,6 +200,7 @@ public final class DeleteLogReader {
                 }
             });
             if (doubts.size() > doubtsBefore) {
+                memory.take((long) BYTES_PER_DOUBT * (doubts.size() - doubtsBefore));
                 doubted.add(new Section(block.head(), block.head().digestsOf(block.number()), block.wanted()));
             }
         }

@@ -1,8 +1,9 @@
 package io.tidemark.format.vector;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
-import io.tidemark.core.HeapRoom;
+import io.tidemark.core.HeapLimit;
 import io.tidemark.core.HighWater;
 import io.tidemark.format.sort.StableOrder;
 import io.tidemark.store.ObjectStore;
@@ -140,8 +141,8 @@ public final class DeletionVector {
     }
 
     /** A long vector is never held in its stored form, which can be twenty times as large as the decoded one. */
-    static DeletionVector read(ObjectStore store, Slice slice) {
-        HighWater memory = new HighWater(new HeapRoom("one file's deleted rows"));
+    static DeletionVector read(ObjectStore store, Slice slice, Allowance room) {
+        HighWater memory = new HighWater(new HeapLimit("one file's deleted rows").on(room));
         return readInWindows(store, slice, rows -> memory.reach(rows.finish().memoryBytes()))
                 .finish();
     }

@@ -2,6 +2,7 @@ package io.tidemark.format.vector;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ReadCache;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.JoinedReads;
 import io.tidemark.store.ObjectStore;
@@ -24,9 +25,11 @@ public final class VectorReader {
     private record VectorKey(Slice origin) implements CacheKey {}
 
     private final ObjectStore store;
+    private final Scheduler scheduler;
     private final ReadCache cache;
 
-    public VectorReader(ObjectStore store, ReadCache cache) {
+    public VectorReader(ObjectStore store, Scheduler scheduler, ReadCache cache) {
+        this.scheduler = scheduler;
         this.store = store;
         this.cache = cache;
     }
@@ -106,7 +109,9 @@ public final class VectorReader {
     }
 
     private DeletionVector fetch(Slice slice) {
-        return DeletionVector.read(store, slice);
+        try (ReadRoom room = ReadRoom.ofReader(scheduler)) {
+            return DeletionVector.read(store, slice, room);
+        }
     }
 
     private DeletionVector read(Slice slice, Supplier<DeletionVector> load) {

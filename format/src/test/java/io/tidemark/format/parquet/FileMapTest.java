@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Heap;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
@@ -217,6 +218,6 @@ class FileMapTest {
             }
         };
         return new ParquetFiles(watched, Fixture.SCHEDULER, new ReadCache(Fixture.SCHEDULER, 16 << 20))
-                .fetch(source, MAP, columns, positions, ReadRoom.uncounted());
+                .fetch(source, MAP, columns, positions, ReadRoom.holding(new Heap(1L << 30), 0));
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.flatbuffers.FlatBufferBuilder;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Heap;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.fuzz.Damage;
@@ -345,7 +346,13 @@ class ParquetFuzzTest {
             int[] positions = random.ints(40, 0, seed.rows.size()).sorted().toArray();
 
             Optional<List<Object[]>> rows = fuzz.read(
-                    FILE, () -> cold().fetch(seed.source, MAP, seed.schema.columns(), positions, ReadRoom.uncounted()));
+                    FILE,
+                    () -> cold().fetch(
+                                    seed.source,
+                                    MAP,
+                                    seed.schema.columns(),
+                                    positions,
+                                    ReadRoom.holding(new Heap(1L << 30), 0)));
             if (!resealed) {
                 Fixture.assertRows(
                         rows.orElseThrow(),
@@ -415,7 +422,10 @@ class ParquetFuzzTest {
                         random.ints(1 << random.nextInt(6), 0, count).sorted().toArray();
                 answered &= agrees(
                         "a fetch with the map " + map,
-                        fuzz.read(FILE, () -> files.fetch(source, map, column, positions, ReadRoom.uncounted())),
+                        fuzz.read(
+                                FILE,
+                                () -> files.fetch(
+                                        source, map, column, positions, ReadRoom.holding(new Heap(1L << 30), 0))),
                         right.map(all ->
                                 Arrays.stream(positions).mapToObj(all::get).toList()));
             }

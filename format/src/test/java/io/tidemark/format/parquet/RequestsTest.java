@@ -2,6 +2,7 @@ package io.tidemark.format.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Heap;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.format.run.IndexSpec;
@@ -49,7 +50,7 @@ class RequestsTest {
         byte[] photo = new byte[2 << 20];
         new Random(1).nextBytes(photo);
         ParquetSource source = big.write("photos.parquet", columns, List.<Object[]>of(new Object[] {photo}));
-        ReadRoom room = ReadRoom.uncounted();
+        ReadRoom room = ReadRoom.holding(new Heap(1L << 30), 0);
         List<Long> countedDuringReads = new ArrayList<>();
         ObjectStore watched = new ForwardingStore(big.store) {
             @Override

@@ -34,6 +34,11 @@ class DeleteLogTest {
     private final MemoryStore store = new MemoryStore();
     private final CountingStore counted = new CountingStore(store);
     private final DeleteLogReader reader = new DeleteLogReader(counted, scheduler, new ReadCache(scheduler, 1 << 26));
+    private long chargedBytes;
+
+    private DigestRows deletesOf(List<DeleteLogShard> shards, long[] addresses) {
+        return reader.of(shards, addresses, bytes -> chargedBytes += bytes);
+    }
 
     @AfterEach
     void stop() {
@@ -65,7 +70,7 @@ class DeleteLogTest {
         AddressRanges ranges =
                 new AddressRanges(new long[] {0, 5L << 31, 30L << 31}, new long[] {1L << 31, 7L << 31, 90L << 31});
 
-        assertThat(deletes(reader.of(
+        assertThat(deletes(deletesOf(
                         shards, asked.stream().mapToLong(Long::longValue).toArray())))
                 .isEqualTo(earliest.stream()
                         .filter(delete -> asked.contains(delete.address()))
@@ -89,9 +94,10 @@ class DeleteLogTest {
                 .mapToObj(row -> new Delete(2 * row, 1, new KeyDigest(row, 1)))
                 .toList());
 
-        assertThat(reader.of(shards, new long[] {1, 50_001}).size()).isZero();
+        assertThat(deletesOf(shards, new long[] {1, 50_001}).size()).isZero();
         assertThat(counted.count(RequestKind.READ).requests()).isEqualTo(1);
-        assertThat(reader.of(shards, new long[] {50_000}).digest(0)).isEqualTo(new KeyDigest(25_000, 1));
+        assertThat(deletesOf(shards, new long[] {50_000}).digest(0)).isEqualTo(new KeyDigest(25_000, 1));
+        assertThat(chargedBytes).isEqualTo(DeleteLogReader.BYTES_PER_DOUBT);
         assertThat(counted.count(RequestKind.READ).requests()).isEqualTo(2);
     }
 
@@ -103,15 +109,15 @@ class DeleteLogTest {
         long[] live = LongStream.range(0, 2_000).map(row -> 600 * row + 1).toArray();
         long stored = shards.stream().mapToLong(shard -> shard.slice().length()).sum();
 
-        assertThat(reader.of(shards, new long[] {1}).size()).isZero();
+        assertThat(deletesOf(shards, new long[] {1}).size()).isZero();
         assertThat(counted.count(RequestKind.READ).bytes()).isLessThan(stored / 10);
-        assertThat(reader.of(shards, live).size()).isZero();
+        assertThat(deletesOf(shards, live).size()).isZero();
         long before = counted.count(RequestKind.READ).bytes();
         long[] others = LongStream.range(0, 20).map(row -> 60_000 * row + 3).toArray();
 
-        assertThat(reader.of(shards, others).size()).isZero();
+        assertThat(deletesOf(shards, others).size()).isZero();
         assertThat(counted.count(RequestKind.READ).bytes()).isEqualTo(before);
-        assertThat(deletes(reader.of(shards, new long[] {4_501, 4_502})))
+        assertThat(deletes(deletesOf(shards, new long[] {4_501, 4_502})))
                 .containsExactly(new Delete(4_502, 1, KeyDigest.NONE));
     }
 

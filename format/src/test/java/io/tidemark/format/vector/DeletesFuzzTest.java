@@ -1,5 +1,6 @@
 package io.tidemark.format.vector;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.format.fuzz.Fuzz;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.KeyDigest;
@@ -56,7 +57,7 @@ class DeletesFuzzTest {
                     OBJECT, store.get(OBJECT), ByteBuffer.wrap(deletes.encode(0, deletes.size())), random, bytes -> {
                         Twins.put(store, OBJECT, bytes);
                         DigestRows read = new DeleteLogReader(store, Fuzz.INLINE, Fuzz.emptyCache())
-                                .of(shards, addresses)
+                                .of(shards, addresses, Allowance.CLAIMED)
                                 .sorted();
                         return ByteBuffer.wrap(read.encode(0, read.size()));
                     });

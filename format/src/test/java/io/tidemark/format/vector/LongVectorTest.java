@@ -3,6 +3,7 @@ package io.tidemark.format.vector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
@@ -56,7 +57,8 @@ class LongVectorTest {
             Slice slice = pack.add(DeletionVector.of(RoaringBitmap.bitmapOfRange(0, rows), 200));
             pack.write(store);
 
-            assertThat(DeletionVector.read(store, slice).size()).isEqualTo(rows);
+            assertThat(DeletionVector.read(store, slice, Allowance.CLAIMED).size())
+                    .isEqualTo(rows);
         }
     }
 
@@ -69,7 +71,8 @@ class LongVectorTest {
         store.put("pack", damaged);
         Slice slice = new Slice("pack", 0, damaged.length);
 
-        assertThatThrownBy(() -> DeletionVector.read(store, slice)).isInstanceOf(DamagedObjectException.class);
+        assertThatThrownBy(() -> DeletionVector.read(store, slice, Allowance.CLAIMED))
+                .isInstanceOf(DamagedObjectException.class);
         assertThat(readerWith(read -> {}).read(slice).size()).isEqualTo(ROWS);
     }
 
@@ -96,6 +99,6 @@ class LongVectorTest {
                 super.read(slice, etag, target, targetOffset);
             }
         };
-        return new VectorReader(watched, new ReadCache(scheduler, 0));
+        return new VectorReader(watched, scheduler, new ReadCache(scheduler, 0));
     }
 }

@@ -7,6 +7,7 @@ import io.tidemark.engine.Storage;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.footer.FileField;
+import io.tidemark.format.parquet.read.RowScan;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Values;
 import io.tidemark.iceberg.metadata.Description;
@@ -16,7 +17,6 @@ import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.store.ImportPolicy;
 import java.nio.ByteBuffer;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -136,11 +136,11 @@ final class IcebergSource {
     private boolean rowsAgree(LiveFile file, boolean byId, Column column, @Nullable String text) {
         ParquetSource source =
                 context.parquet().inspectUnchecked(io.locate(file.data().location()), _ -> new Binding(byId, Map.of()));
-        Iterator<Object[]> rows =
-                context.parquet().open(source).rowsSkipping(List.of(column), file.deleted()::contains);
-        while (rows.hasNext()) {
-            if (!Objects.equals(textOf(column, withoutSignOfZero(rows.next()[0])), text)) {
-                return false;
+        try (RowScan rows = context.parquet().open(source).rowsSkipping(List.of(column), file.deleted()::contains)) {
+            while (rows.hasNext()) {
+                if (!Objects.equals(textOf(column, withoutSignOfZero(rows.next()[0])), text)) {
+                    return false;
+                }
             }
         }
         return true;

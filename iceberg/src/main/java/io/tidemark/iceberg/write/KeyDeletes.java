@@ -9,6 +9,7 @@ import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.read.RowScan;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.part.TableSpec;
@@ -261,16 +262,17 @@ final class KeyDeletes {
         KeyEncoder encoder = new KeyEncoder(keyColumns);
         for (ParquetSource file : data) {
             RoaringBitmap deleted = positions.getOrDefault(file.location(), new RoaringBitmap());
-            Iterator<Object[]> rows =
-                    parquet.open(file).rows(PartKind.deletesOf(schema).columns(schema));
-            for (int position = 0; rows.hasNext(); position++) {
-                Object[] values = rows.next();
-                Object[] key = Arrays.copyOf(values, keyColumns.size());
-                long rank = schema.ranked() ? Rank.of(schema.rankColumn(), values[key.length]) : Rank.LEAST;
-                Written row = new Written(key, rank, file.location(), position, deleted.contains(position));
-                byte[] encoded = encoder.encode(key);
-                if (share.has(encoded) && !visitor.visit(ByteBuffer.wrap(encoded), row)) {
-                    return false;
+            try (RowScan rows =
+                    parquet.open(file).rows(PartKind.deletesOf(schema).columns(schema))) {
+                for (int position = 0; rows.hasNext(); position++) {
+                    Object[] values = rows.next();
+                    Object[] key = Arrays.copyOf(values, keyColumns.size());
+                    long rank = schema.ranked() ? Rank.of(schema.rankColumn(), values[key.length]) : Rank.LEAST;
+                    Written row = new Written(key, rank, file.location(), position, deleted.contains(position));
+                    byte[] encoded = encoder.encode(key);
+                    if (share.has(encoded) && !visitor.visit(ByteBuffer.wrap(encoded), row)) {
+                        return false;
+                    }
                 }
             }
         }

@@ -8,6 +8,7 @@ import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.node.access.Access;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Lane;
+import io.tidemark.node.http.ReadMemory;
 import io.tidemark.node.http.Route;
 import io.tidemark.timeline.state.TableState;
 import java.io.IOException;

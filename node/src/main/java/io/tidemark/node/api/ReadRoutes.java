@@ -24,6 +24,7 @@ import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
+import io.tidemark.node.http.ReadMemory;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.metrics.IndexUse;
 import io.tidemark.timeline.state.Index;

@@ -9,6 +9,7 @@ import io.tidemark.format.text.MediaType;
 import io.tidemark.format.text.RowOutput;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Json;
+import io.tidemark.node.http.ReadMemory;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;

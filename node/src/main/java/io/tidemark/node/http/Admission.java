@@ -192,11 +192,11 @@ final class Admission {
             long more = Math.min(bytes, sizeOf(account)) - granted[account.ordinal()];
             try {
                 if (bytes > FREE_BYTES && more > 0) {
+                    hasClaimed = true;
                     if (!memory.take(this, account, more, patience)) {
                         throw overloaded("other large requests hold its memory");
                     }
                     granted[account.ordinal()] += more;
-                    hasClaimed = true;
                 }
             } catch (InterruptedException e) {
                 throw stopping(e);

@@ -2,19 +2,22 @@ package io.tidemark.node.http;
 
 import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
+import io.tidemark.core.HeapQueue;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 
 /** What each request holds of each {@link HeapAccount}. Stalled requests make way for those that could get on. */
 final class RequestClaims {
     private static final Duration MOVE_AFTER = Duration.ofMillis(200);
     private static final Duration BETWEEN_REFUSALS = Duration.ofMillis(200);
     private static final int FEW_HOLDERS = 8;
-    private static final long LOOK_AGAIN_MILLIS = 50;
+    private static final long MILLIS_BETWEEN_LOOKS_FOR_STALLS = 50;
 
     private final Heap heap;
     private final Map<HeapAccount, Map<Admission.Ticket, Heap.Claim>> claims = new EnumMap<>(HeapAccount.class);
@@ -26,26 +29,32 @@ final class RequestClaims {
     }
 
     /** Returns false if there is no room in time. */
-    synchronized boolean take(Admission.Ticket ticket, HeapAccount account, long bytes, Duration patience)
+    boolean take(Admission.Ticket ticket, HeapAccount account, long bytes, Duration patience)
             throws InterruptedException {
         long startNanos = System.nanoTime();
-        Heap.Claim claim = heap.claim(account);
-        while (!claim.raiseTo(bytes, 0)) {
-            if (!makeWay(account, bytes)) {
-                if (System.nanoTime() - startNanos >= patience.toNanos() && mayRefuse(ticket, account)) {
-                    return false;
+        Heap.Claim claim = claimOf(ticket, account);
+        CountDownLatch granted = new CountDownLatch(1);
+        try (HeapQueue.Place place = claim.queueFor(claim.bytes() + bytes, HeapQueue.Rule.SHARE)) {
+            var unused = place.granted().thenRun(granted::countDown);
+            while (granted.getCount() > 0) {
+                if (!makeWay(account, bytes)) {
+                    if (System.nanoTime() - startNanos >= patience.toNanos() && mayRefuse(claim, account)) {
+                        return false;
+                    }
+                    var unusedToo = granted.await(MILLIS_BETWEEN_LOOKS_FOR_STALLS, TimeUnit.MILLISECONDS);
                 }
-                wait(LOOK_AGAIN_MILLIS);
             }
+            return true;
         }
-        claimsOn(account).merge(ticket, claim, Heap.Claim::takeOver);
-        return true;
+    }
+
+    private synchronized Heap.Claim claimOf(Admission.Ticket ticket, HeapAccount account) {
+        return claimsOn(account).computeIfAbsent(ticket, _ -> heap.claim(account));
     }
 
     synchronized void release(Admission.Ticket ticket, HeapAccount account) {
         if (claimsOn(account).remove(ticket) instanceof Heap.Claim claim) {
             claim.close();
-            notifyAll();
         }
     }
 
@@ -54,13 +63,13 @@ final class RequestClaims {
     }
 
     /** Requests that grow together run out together. They are refused one by one, since what one gives back may do for the rest. */
-    private boolean mayRefuse(Admission.Ticket ticket, HeapAccount account) {
-        if (!claimsOn(account).containsKey(ticket)) {
+    private synchronized boolean mayRefuse(Heap.Claim claim, HeapAccount account) {
+        if (claim.bytes() == 0) {
             return true;
         }
         // Among hundreds, what one gives back does for few of the rest.
         long gapNanos =
-                BETWEEN_REFUSALS.toNanos() / Math.max(1, claimsOn(account).size() / FEW_HOLDERS);
+                BETWEEN_REFUSALS.toNanos() / Math.max(1, holdersOf(account).size() / FEW_HOLDERS);
         boolean due = System.nanoTime() - lastRefusalNanos >= gapNanos;
         if (due) {
             lastRefusalNanos = System.nanoTime();
@@ -69,20 +78,23 @@ final class RequestClaims {
     }
 
     /** Returns whether there is more room at once. If an account further up is what is full, no move would free anything. */
-    private boolean makeWay(HeapAccount account, long bytes) {
+    private synchronized boolean makeWay(HeapAccount account, long bytes) {
+        if (heap.freeOf(account) >= bytes) {
+            // It only waits behind another.
+            return false;
+        }
         if (free(account) < bytes) {
             return moveOneStalled(account);
         }
-        Admission.cutSlowest(claims.values().stream()
-                .flatMap(ofOne -> ofOne.keySet().stream())
-                .toList());
+        Admission.cutSlowest(
+                claims.keySet().stream().flatMap(any -> holdersOf(any).stream()).toList());
         return false;
     }
 
     /** If the slow clients' account is full too, a request is cut off, and its memory comes back when it has ended. */
     private boolean moveOneStalled(HeapAccount account) {
         Admission.Ticket stalled =
-                Admission.slowest(claimsOn(account).keySet(), MOVE_AFTER).orElse(null);
+                Admission.slowest(holdersOf(account), MOVE_AFTER).orElse(null);
         if (stalled == null) {
             return false;
         }
@@ -96,8 +108,15 @@ final class RequestClaims {
         }
         claimsOn(HeapAccount.SLOW_CLIENTS)
                 .computeIfAbsent(stalled, _ -> heap.claim(HeapAccount.SLOW_CLIENTS))
-                .takeOver(Objects.requireNonNull(claimsOn(account).remove(stalled)));
+                .takeOver(Objects.requireNonNull(claimsOn(account).get(stalled)));
         return true;
+    }
+
+    private List<Admission.Ticket> holdersOf(HeapAccount account) {
+        return claimsOn(account).entrySet().stream()
+                .filter(one -> one.getValue().bytes() > 0)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     private long free(HeapAccount account) {

@@ -3,7 +3,6 @@ package io.tidemark.node.plan;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.HeapAccount;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
@@ -21,6 +20,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
+import io.tidemark.node.http.ReadMemory;
 import io.tidemark.node.metrics.IndexUse;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.state.FileQuery;
@@ -38,7 +38,6 @@ import java.util.function.Function;
 /** Answers the connectors. A table that cannot help is no error, since the engine then simply scans. */
 public record EnginePlans(
         NodeContext context, Server server, ImportPolicy allowed, SourceDirectory directory, IndexUse use) {
-    private static final long SEARCH_BYTES = 20 << 20;
 
     public Object indexes(Exchange exchange) {
         SourceId source = SourceId.in(exchange.fields("source"));
@@ -116,12 +115,7 @@ public record EnginePlans(
             wanted = wantedBy(request, table, MappedFiles.among(table.retainedFiles(FileQuery.ofEachBinding())));
         }
         TableReader reader = server.reader(table);
-        Query.Memory memory = new Query.Memory() {
-            @Override
-            public void forSearch(long keyBytes) {
-                exchange.reserveMemory(HeapAccount.SEARCHES, SEARCH_BYTES + keyBytes);
-            }
-        };
+        Query.Memory memory = ReadMemory.ofPlan(exchange, table);
         Filter filter = wanted.asFilter(reader, found.at(), memory);
         Long mostRows = request.integer("max_rows", 0)
                 .map(rows -> Math.min(rows, RowFiles.MOST_ROWS))

@@ -2,9 +2,12 @@ package io.tidemark.format.parquet.footer;
 
 import io.tidemark.core.Allowance;
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.HeapRoom;
+import io.tidemark.core.HeapLimit;
+import io.tidemark.core.ReadRoom;
+import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One version of one file in the store. */
@@ -24,8 +27,15 @@ public record StoredFile(
         return new DamagedObjectException(location, "in column '" + leaf.name() + "', " + problem, cause);
     }
 
-    /** The allowance of one reader of this file's pages. */
-    public Allowance heapRoom() {
-        return new HeapRoom("the decoded pages", location);
+    /** For one reader of this file's pages. */
+    public HeapLimit limitOfPages() {
+        return new HeapLimit("the decoded pages", location);
+    }
+
+    /** Gives one reader of this file's pages its memory, until it returns. */
+    public <T> T withRoomForPages(Scheduler scheduler, Function<Allowance, T> reader) {
+        try (ReadRoom room = ReadRoom.ofReader(scheduler)) {
+            return reader.apply(limitOfPages().on(room));
+        }
     }
 }

@@ -2,7 +2,7 @@ package io.tidemark.format.parquet.footer;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
-import io.tidemark.core.HeapRoom;
+import io.tidemark.core.HeapLimit;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,7 +27,7 @@ public record Trailer(String location, long start, byte[] bytes) {
     private static final int FILE_BYTES_PER_BYTE_READ = 4096;
 
     private static final int MAX_METADATA_BYTES = 256 << 20;
-    private static final int DECODED_BYTES_PER_BYTE = 8;
+    public static final int DECODED_BYTES_PER_BYTE = 8;
 
     public static byte[] magic() {
         return "PAR1".getBytes(StandardCharsets.US_ASCII);
@@ -74,7 +74,7 @@ public record Trailer(String location, long start, byte[] bytes) {
     /** Finds the trailer, given the file's last bytes. */
     public static Trailer find(StoredFile file, long size, byte[] tail) {
         int length = lengthOf(file, size, tail);
-        new HeapRoom("the footer", file.location()).take((long) DECODED_BYTES_PER_BYTE * length);
+        new HeapLimit("the footer", file.location()).check((long) DECODED_BYTES_PER_BYTE * length);
         byte[] bytes = new byte[length];
         int known = Math.min(length, tail.length);
         System.arraycopy(tail, tail.length - known, bytes, length - known, known);

@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet.page;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.Envelope;
 import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.footer.Leaf;
@@ -60,18 +61,18 @@ public final class ChunkMapper {
     /** Of all that is stored from the last page on that began with a row. */
     private CRC32C ofSpan = new CRC32C();
 
-    private ChunkMapper(StoredFile file, Chunk chunk, int pieceBytes) {
+    private ChunkMapper(StoredFile file, Chunk chunk, int pieceBytes, Allowance memory) {
         this.chunk = chunk;
         this.pieceBytes = pieceBytes;
         this.window = new Window(file, chunk.start(), chunk.end(), ByteBuffer.allocate(0));
-        this.page = new Page(file.heapRoom());
+        this.page = new Page(memory);
         this.pages = new PageStream(chunk, window, 0, null, page);
         window.readInStepsOf(READ_BYTES);
     }
 
     /** It has no pieces if the chunk is better read without it. */
-    public static ChunkMap map(StoredFile file, Chunk chunk, int pieceBytes, Runnable betweenPages) {
-        ChunkMapper mapper = new ChunkMapper(file, chunk, pieceBytes);
+    public static ChunkMap map(StoredFile file, Chunk chunk, int pieceBytes, Allowance memory, Runnable betweenPages) {
+        ChunkMapper mapper = new ChunkMapper(file, chunk, pieceBytes, memory);
         try {
             boolean suited = chunk.length() <= Integer.MAX_VALUE;
             while (suited && mapper.pages.hasHeader()) {

@@ -1,6 +1,7 @@
 package io.tidemark.format.parquet.page;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Scheduler;
 import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.StoredFile;
@@ -19,14 +20,14 @@ import org.apache.parquet.format.PageLocation;
 public final class IntactFile {
     private IntactFile() {}
 
-    public static void require(StoredFile file, Footer footer, Runnable betweenPages) {
+    public static void require(StoredFile file, Footer footer, Scheduler scheduler) {
         if (!Arrays.equals(file.read(0, Trailer.magic().length), Trailer.magic())) {
             throw new DamagedObjectException(file.location(), "it does not begin with PAR1");
         }
         Map<Chunk, List<PageLocation>> ownPages = new LinkedHashMap<>();
         footer.groups().stream()
                 .flatMap(group -> group.chunks().stream())
-                .forEach(chunk -> PageStream.requireIntact(file, chunk, betweenPages)
+                .forEach(chunk -> PageStream.requireIntact(file, chunk, scheduler)
                         .filter(pages -> chunk.seal() != null && chunk.indexLength() > 0)
                         .ifPresent(pages -> ownPages.put(chunk, pages)));
         ownPages.forEach((chunk, pages) -> requireIndexOf(file, chunk, pages));

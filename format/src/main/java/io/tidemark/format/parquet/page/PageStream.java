@@ -1,8 +1,11 @@
 package io.tidemark.format.parquet.page;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HighWater;
+import io.tidemark.core.ReadRoom;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.footer.Footer;
@@ -67,21 +70,22 @@ public final class PageStream implements Pages {
                     Window window = new Window(file, chunk.start(), chunk.end(), ByteBuffer.allocate(0));
                     window.readInStepsOf(USUAL_HEADER_BYTES);
                     return chunk.seal() != null
-                            || new PageStream(chunk, window, 0, null, new Page(file.heapRoom()))
+                            || new PageStream(chunk, window, 0, null, new Page(Allowance.CLAIMED))
                                     .readHeader()
                                     .isSetCrc();
                 });
     }
 
     /** Decodes a chunk's pages. One that the heap has no room for ends the check, since that says nothing against its bytes. */
-    public static void requireSound(StoredFile file, Chunk chunk, Runnable betweenPages) {
+    public static void requireSound(StoredFile file, Chunk chunk, Scheduler scheduler) {
         Window window = new Window(file, chunk.start(), chunk.end(), ByteBuffer.allocate(0));
         window.readInStepsOf(CHECK_READ_BYTES);
-        Page page = new Page(file.heapRoom());
-        try {
+        ReadRoom room = ReadRoom.ofReader(scheduler);
+        Page page = new Page(file.limitOfPages().on(room));
+        try (room) {
             PageStream pages = new PageStream(chunk, window, 0, null, page);
             while (pages.next()) {
-                betweenPages.run();
+                scheduler.giveWay();
             }
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.TOO_LARGE) {
@@ -96,13 +100,14 @@ public final class PageStream implements Pages {
      * As {@link #requireSound}, but it decodes only the pages that need it: those with no checksum, and those of a repeated column,
      * whose rows no header counts. Returns where the data pages lie, unless the heap has ended the check.
      */
-    static Optional<List<PageLocation>> requireIntact(StoredFile file, Chunk chunk, Runnable betweenPages) {
+    static Optional<List<PageLocation>> requireIntact(StoredFile file, Chunk chunk, Scheduler scheduler) {
         Window window = new Window(file, chunk.start(), chunk.end(), ByteBuffer.allocate(0));
         window.readInStepsOf(CHECK_READ_BYTES / 4);
-        Page page = new Page(file.heapRoom());
+        ReadRoom room = ReadRoom.ofReader(scheduler);
+        Page page = new Page(file.limitOfPages().on(room));
         PageStream pages = new PageStream(chunk, window, 0, null, page);
         List<PageLocation> locations = new ArrayList<>();
-        try {
+        try (room) {
             while (pages.hasHeader()) {
                 long firstRow = pages.rowsBefore;
                 PageHeader header = pages.readHeader();
@@ -116,7 +121,7 @@ public final class PageStream implements Pages {
                     locations.add(
                             new PageLocation(pages.pageStart, (int) (window.position() - pages.pageStart), firstRow));
                 }
-                betweenPages.run();
+                scheduler.giveWay();
             }
             pages.requireEndAt(chunk.rows());
             return Optional.of(locations);
@@ -146,13 +151,8 @@ public final class PageStream implements Pages {
     }
 
     /** The pages after the current one, for a look ahead that ends before this stream goes on. */
-    public PageStream rest() {
-        return new PageStream(
-                chunk,
-                window.rest(),
-                rowsSeen(),
-                dictionary,
-                new Page(window.file().heapRoom()));
+    public PageStream rest(Allowance memory) {
+        return new PageStream(chunk, window.rest(), rowsSeen(), dictionary, new Page(memory));
     }
 
     public void readInStepsOf(int bytes) {

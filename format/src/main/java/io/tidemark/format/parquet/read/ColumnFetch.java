@@ -227,7 +227,7 @@ final class ColumnFetch implements FetchedColumn {
 
     private PageIndex loadIndex() {
         return indexBytes == null
-                ? PageIndex.scan(file.stored(), chunk)
+                ? file.stored().withRoomForPages(file.scheduler(), pages -> PageIndex.scan(file.stored(), chunk, pages))
                 : PageIndex.decode(file.stored(), chunk, indexBytes.bytes());
     }
 

@@ -1,9 +1,10 @@
 package io.tidemark.format.parquet.read;
 
 import com.github.luben.zstd.Zstd;
+import io.tidemark.core.Allowance;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
-import io.tidemark.core.HeapRoom;
+import io.tidemark.core.HeapLimit;
 import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.page.ChunkMap;
 import io.tidemark.format.parquet.page.ChunkMapper;
@@ -38,7 +39,15 @@ public record FileMap(List<ChunkMap> chunks) {
     public static FileMap of(OpenFile file) {
         return new FileMap(file.footer().groups().stream()
                 .flatMap(group -> group.chunks().stream())
-                .map(chunk -> ChunkMapper.map(file.stored(), chunk, pieceBytes(file.size()), file.scheduler()::giveWay))
+                .map(chunk -> file.stored()
+                        .withRoomForPages(
+                                file.scheduler(),
+                                memory -> ChunkMapper.map(
+                                        file.stored(),
+                                        chunk,
+                                        pieceBytes(file.size()),
+                                        memory,
+                                        file.scheduler()::giveWay)))
                 .toList());
     }
 
@@ -89,7 +98,7 @@ public record FileMap(List<ChunkMap> chunks) {
                 body -> body.put(identity).putInt(size).put(packed, 0, length));
     }
 
-    public static FileMap decode(byte[] sealed, String location, byte[] identity) {
+    public static FileMap decode(byte[] sealed, String location, byte[] identity, Allowance memory) {
         ByteBuffer body = ENVELOPE.open(sealed, location);
         try {
             if (!body.slice(0, identity.length).equals(ByteBuffer.wrap(identity))) {
@@ -99,7 +108,7 @@ public record FileMap(List<ChunkMap> chunks) {
             if (size != Zstd.getFrameContentSize(sealed, body.arrayOffset() + body.position(), body.remaining())) {
                 throw new IOException("it states two sizes");
             }
-            byte[] plain = new HeapRoom("the map " + location).spend(2L * size, () -> new byte[size]);
+            byte[] plain = new HeapLimit("the map " + location).on(memory).spend(2L * size, () -> new byte[size]);
             Codecs.decompressZstd(sealed, body.arrayOffset() + body.position(), body.remaining(), plain, size);
             ByteBuffer in = ByteBuffer.wrap(plain).order(ByteOrder.LITTLE_ENDIAN);
             List<ChunkMap> chunks = new ArrayList<>();

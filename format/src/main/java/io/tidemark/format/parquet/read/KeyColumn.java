@@ -63,7 +63,7 @@ final class KeyColumn {
         this.present = keys.batch();
         this.unmapped = buffers.get();
         this.known = buffers.get();
-        this.functions = functions.isEmpty() ? null : new TextMapper(functions);
+        this.functions = functions.isEmpty() ? null : new TextMapper(functions, keys.memory());
         this.type =
                 key == null ? column.type() : KeyedValues.typeIn(column, key).orElseThrow();
         this.assembled = AssembledValues.of(reader, key == null ? value -> value : KeyedValues.reader(column, key));

@@ -2,8 +2,10 @@ package io.tidemark.format.parquet.read;
 
 import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.HeapRoom;
+import io.tidemark.core.HeapLimit;
 import io.tidemark.core.NoRoomException;
+import io.tidemark.core.ReadRoom;
+import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.CoveringKeys;
 import io.tidemark.format.key.ElementKeys;
 import io.tidemark.format.key.KeyBatch;
@@ -41,7 +43,13 @@ public final class KeyScan {
     private final CoveringKeys covering;
     private final @Nullable ElementKeys elements;
     private final @Nullable KeySplitter splitter;
-    private Allowance account = Allowance.CLAIMED;
+    private final Scheduler scheduler;
+    private long preloadedBytes;
+
+    /** Until it runs, what it has read is within the budget of whoever reads ahead. */
+    private Allowance account = bytes -> preloadedBytes += bytes;
+
+    private @Nullable Allowance callers;
     private @Nullable KeyFilter sought;
 
     /** @param keyColumns how many of the columns make the key. With more, it gives {@link CoveringKeys}. */
@@ -53,8 +61,9 @@ public final class KeyScan {
             Map<Integer, String> mapKeys,
             Map<Integer, List<TextFunction>> functions) {
         this.location = file.stored().location();
+        this.scheduler = file.scheduler();
         Allowance counted = bytes -> account.take(bytes);
-        Allowance memory = counted.after(new HeapRoom("the keys", location));
+        Allowance memory = new HeapLimit("the keys", location).on(counted);
         this.joined = new KeyBuffer(memory);
         this.joinedCarried = new KeyBuffer(memory);
         this.covering = new CoveringKeys(memory);
@@ -64,7 +73,7 @@ public final class KeyScan {
                 : null;
         this.keyColumns = keyColumns;
         this.groups =
-                new GroupScan(file, projection, counted.after(file.stored().heapRoom())).reusingDictionaries();
+                new GroupScan(file, projection, file.stored().limitOfPages().on(counted)).reusingDictionaries();
         for (int i = 0; i < projected.size(); i++) {
             columns.add(new KeyColumn(
                     projected.get(i),
@@ -86,9 +95,9 @@ public final class KeyScan {
         return this;
     }
 
-    /** All the memory that it takes from now on is asked of that allowance too. */
+    /** Its memory is asked of that allowance, in place of a room of its own. */
     public KeyScan countedIn(Allowance allowance) {
-        account = allowance;
+        callers = allowance;
         return this;
     }
 
@@ -138,6 +147,14 @@ public final class KeyScan {
 
     /** Gives only the rows from one position up to another, and decodes only the pages that hold them. */
     public void run(int from, int to, Consumer<KeyBatch> consumer) {
+        try (ReadRoom own = ReadRoom.ofReader(scheduler)) {
+            account = callers == null ? own : callers;
+            account.take(preloadedBytes);
+            read(from, to, consumer);
+        }
+    }
+
+    private void read(int from, int to, Consumer<KeyBatch> consumer) {
         for (int position = groups.keepTo(from, to); groups.hasNext(); ) {
             GroupScan.OpenGroup group = groups.next();
             int first = Math.max(0, from - position);

@@ -91,7 +91,7 @@ final class MappedReads {
         long[] keptBytes = {0};
         try (ReadRoom passing = room.part()) {
             byte[] buffer =
-                    passing.after(stored.heapRoom()).spend(call.bytes + call.buffer, () -> Buffers.take(call.buffer));
+                    stored.limitOfPages().on(passing).spend(call.bytes + call.buffer, () -> Buffers.take(call.buffer));
             stored.store().visitParts(excerpt, file.scheduler(), (bytes, i) -> {
                 keptBytes[0] += call.reads.get(i).take(bytes, buffer);
                 if (keptBytes[0] > NEAR_CALL_BYTES) {

@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet.read;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.footer.StoredFile;
@@ -40,9 +41,9 @@ record PageIndex(long[] starts, int[] firstRows) {
     }
 
     /** For files with no offset index. It goes to the chunk's end, since only their sum vouches for the pages' rows. */
-    static PageIndex scan(StoredFile file, Chunk chunk) {
+    static PageIndex scan(StoredFile file, Chunk chunk, Allowance memory) {
         Window window = new Window(file, chunk.start(), chunk.end(), ByteBuffer.allocate(0));
-        PageStream pages = new PageStream(chunk, window, 0, null, new Page(file.heapRoom()));
+        PageStream pages = new PageStream(chunk, window, 0, null, new Page(memory));
         List<PageLocation> locations = walkToEnd(file, pages);
         if (locations.isEmpty() || locations.get(0).getFirst_row_index() != 0) {
             throw otherRows(pages);

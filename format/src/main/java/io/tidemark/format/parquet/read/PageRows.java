@@ -45,7 +45,9 @@ final class PageRows {
         Optional<PageIndex> index = decoded.computeIfAbsent(chunk.start(), start -> Optional.of(indexOf(chunk)));
         if (index.isPresent() && !index.get().hasSpan(pages.pageStart(), firstRow, pages.rowsSeen())) {
             // This throws unless the pages add up, and then it is the index that is wrong.
-            PageIndex.walkToEnd(file.stored(), pages.rest());
+            var unused = file.stored()
+                    .withRoomForPages(
+                            file.scheduler(), memory -> PageIndex.walkToEnd(file.stored(), pages.rest(memory)));
             decoded.put(chunk.start(), Optional.empty());
         }
     }

@@ -1,6 +1,7 @@
 package io.tidemark.format.parquet.read;
 
 import io.tidemark.core.Allowance;
+import io.tidemark.core.HeapLimit;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.footer.Group;
@@ -22,7 +23,7 @@ public final class RowFetch {
 
     private final OpenFile file;
     private final Projection projection;
-    private final Allowance heap;
+    private final HeapLimit limit;
     private final ReadRoom room;
     private final @Nullable FileMap map;
 
@@ -31,7 +32,7 @@ public final class RowFetch {
         this.map = map;
         this.file = file;
         this.projection = projection;
-        this.heap = file.stored().heapRoom();
+        this.limit = file.stored().limitOfPages();
         this.room = room;
     }
 
@@ -76,7 +77,7 @@ public final class RowFetch {
     }
 
     private List<Object[]> fetchBy(FileMap known, Wanted wanted, ReadRoom pages) {
-        Allowance memory = pages.after(heap);
+        Allowance memory = limit.on(pages);
         int[] asked = wanted.rows();
         int[] rows = IntStream.range(0, asked.length)
                 .filter(i -> i == 0 || asked[i] != asked[i - 1])
@@ -94,7 +95,7 @@ public final class RowFetch {
     }
 
     private List<Object[]> fetch(Wanted wanted, ReadRoom pages) {
-        Allowance memory = pages.after(heap);
+        Allowance memory = limit.on(pages);
         List<ColumnFetch> columns = new ArrayList<>();
         for (Projection.Source source : projection.sources()) {
             columns.add(new ColumnFetch(
@@ -125,7 +126,7 @@ public final class RowFetch {
     private List<Object[]> assemble(List<? extends FetchedColumn> columns, int[] positions) {
         List<Object[]> rows = new ArrayList<>(positions.length);
         Cursor[] cursors = new Cursor[columns.size()];
-        Allowance rowMemory = room.after(heap);
+        Allowance rowMemory = limit.on(room);
         long uncharged = 0;
         for (int i = 0; i < positions.length; i++) {
             if (i > 0 && positions[i] == positions[i - 1]) {

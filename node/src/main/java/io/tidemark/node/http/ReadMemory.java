@@ -1,4 +1,4 @@
-package io.tidemark.node.api;
+package io.tidemark.node.http;
 
 import io.tidemark.core.HeapAccount;
 import io.tidemark.engine.lookup.ReadOptions;
@@ -8,14 +8,12 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.text.MediaType;
 import io.tidemark.format.text.RowOutput;
-import io.tidemark.node.http.Exchange;
-import io.tidemark.node.http.Fields;
 import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 
 /** Claims heap for reads. The figures are estimates from how far the engine reads ahead. */
-final class ReadMemory {
+public final class ReadMemory {
     private static final long MIB = 1 << 20;
     private static final int FEW_VALUES = 16;
     private static final long SEARCH_BYTES = 20 * MIB;
@@ -34,7 +32,7 @@ final class ReadMemory {
     private ReadMemory() {}
 
     /** A lookup of a few values claims nothing, so that it never waits. */
-    static void reserveSearch(Exchange exchange, Fields request) {
+    public static void reserveSearch(Exchange exchange, Fields request) {
         boolean few = request.value("equals").isPresent()
                 || request.value("in")
                         .filter(values -> values.size() <= FEW_VALUES)
@@ -44,8 +42,13 @@ final class ReadMemory {
         }
     }
 
+    /** For the queries by which an engine's scan is planned. */
+    public static Query.Memory ofPlan(Exchange exchange, TableState table) {
+        return ofQuery(exchange, () -> reserveScan(exchange, table, MediaType.JSON, ReadOptions.LATEST));
+    }
+
     /** For one query, on its request's thread. */
-    static Query.Memory ofQuery(Exchange exchange, Runnable reserveScan) {
+    public static Query.Memory ofQuery(Exchange exchange, Runnable reserveScan) {
         return new Query.Memory() {
             @Override
             public void forSearch(long keyBytes) {
@@ -58,6 +61,12 @@ final class ReadMemory {
             }
 
             @Override
+            public void forManyMatches() {
+                exchange.stepAside();
+                exchange.awaitMemory(HeapAccount.LARGE_READS, LARGE_ANSWER_BYTES);
+            }
+
+            @Override
             public void forSort(long bytes) {
                 if (bytes > SMALL_SORT_BYTES) {
                     exchange.reserveMemory(HeapAccount.LARGE_READS, LARGE_ANSWER_BYTES + bytes);
@@ -66,12 +75,12 @@ final class ReadMemory {
         };
     }
 
-    static void reserveCount(Exchange exchange) {
+    public static void reserveCount(Exchange exchange) {
         exchange.reserveMemory(HeapAccount.SEARCHES, COUNT_BYTES);
     }
 
     /** A lookup reads further ahead as its answer grows. */
-    static void followAnswer(Exchange exchange, long rows, long heldBytes, long pageBytes) {
+    public static void followAnswer(Exchange exchange, long rows, long heldBytes, long pageBytes) {
         if (rows > SMALL_ANSWER_ROWS
                 || exchange.bytesStreamed() + heldBytes > SMALL_ANSWER_BYTES
                 || pageBytes > SMALL_ANSWER_PAGE_BYTES) {
@@ -81,19 +90,19 @@ final class ReadMemory {
     }
 
     /** Of a scan's row groups. Their arrays may be twice as large. */
-    static long groupBytes(Exchange exchange) {
+    public static long groupBytes(Exchange exchange) {
         return Math.min(ParquetWriter.GROUP_BYTES, exchange.sizeOf(HeapAccount.LARGE_READS) / 2);
     }
 
     /** What an output takes depends on the values, so it can outgrow any estimate. */
-    static void followOutput(Exchange exchange, long rows, RowOutput output) {
+    public static void followOutput(Exchange exchange, long rows, RowOutput output) {
         long bytes = rows % ROWS_BETWEEN_MEASURES == 1 ? output.memoryBytes() : 0;
         if (bytes > SMALL_ANSWER_PAGE_BYTES) {
             exchange.requireMemoryForAnswer(bytes / MIB * MIB);
         }
     }
 
-    static void reserveScan(Exchange exchange, TableState table, MediaType format, ReadOptions options) {
+    public static void reserveScan(Exchange exchange, TableState table, MediaType format, ReadOptions options) {
         FileSet.Totals stored = table.files().stored();
         long reading =
                 Math.min(MOST_SCAN_BYTES, SCAN_BYTES_PER_FILE_BYTE * stored.bytes() / Math.max(1, stored.files()));
@@ -113,7 +122,7 @@ final class ReadMemory {
                 + ParquetWriter.pageBytes(columns, Math.min(stored.rows(), options.limit()));
     }
 
-    static void reserveVerify(Exchange exchange, TableState table) {
+    public static void reserveVerify(Exchange exchange, TableState table) {
         exchange.reserveMemory(
                 HeapAccount.LARGE_READS,
                 Math.min(MOST_SCAN_BYTES, table.files().stored().bytes()));
