@@ -19,7 +19,7 @@ def case(site):
         catalog.rename_table("db.t", "db.renamed")
     node.upgraded()
     if CONTROL:
-        wait_for("level 6", lambda: node.call("GET", "/v1/tables/t")["feature_level"] == 6)
+        wait_for("level 6", lambda: node.call("GET", "/v1/tables/t")["feature_level"] >= 6)
         catalog.rename_table("db.t", "db.renamed")
 
     for _ in range(3):

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.interop.source.SourceFiles;
 import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileMetadata;
@@ -71,6 +72,28 @@ class RegisterTest extends WithJavaCatalog {
         register("zeros", source);
 
         assertThat(cluster.scan("zeros")).containsExactly(List.of("0.0"), List.of("-0.0"));
+    }
+
+    /** No bounds prove a floating-point partition, so its rows are read. */
+    @Test
+    void aDeletedRowNeedNotAgreeWithItsPartition() {
+        Schema schema = new Schema(Types.NestedField.required(1, "x", Types.DoubleType.get()));
+        Table source = TestTables.create(
+                folder.resolve("lake/deleted").toFile(),
+                "deleted",
+                schema,
+                PartitionSpec.builderFor(schema).identity("x").build(),
+                2);
+        SourceFiles files = new SourceFiles(source);
+        DataFile data = files.data(List.of(new Object[] {1.0}, new Object[] {2.0}));
+        source.newAppend().appendFile(data).commit();
+        source.newRowDelta()
+                .addDeletes(files.positionDeletes(Map.of(data, List.of(1))))
+                .commit();
+
+        register("deleted", source);
+
+        assertThat(cluster.scan("deleted")).containsExactly(List.of("1.0"));
     }
 
     @Test

@@ -68,7 +68,10 @@ public final class ExportCommand extends TableBoundCommand {
                             "rows",
                             exported.rows()),
                     "Exported " + Words.count(exported.rows(), "row") + " at instant " + instant + ". Register "
-                            + exported.metadataLocation() + " in any Iceberg catalog.");
+                            + exported.metadataLocation() + " in any Iceberg catalog."
+                            + (inPlace
+                                    ? " It shares files with this table, so never set its gc.enabled to true."
+                                    : ""));
         }
     }
 }

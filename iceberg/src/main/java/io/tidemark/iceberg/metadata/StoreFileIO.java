@@ -3,15 +3,18 @@ package io.tidemark.iceberg.metadata;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -23,6 +26,8 @@ import org.apache.iceberg.io.OutputFile;
 /** Lets iceberg-core read metadata through a store. Every path passes a guard, because metadata can name anything. */
 public final class StoreFileIO implements FileIO {
     private static final Pattern NUMBERED = Pattern.compile("/metadata/v([0-9]{1,9})(\\.gz)?\\.metadata\\.json$");
+
+    private static final Pattern OF_A_CATALOG = Pattern.compile("/metadata/[0-9]+-[^/]*\\.metadata\\.json(\\.gz)?$");
 
     private final transient ObjectStore store;
     private final transient UnaryOperator<String> guard;
@@ -61,13 +66,34 @@ public final class StoreFileIO implements FileIO {
             return TableMetadataParser.read(this, path);
         }
         String folder = metadataFolder(path);
-        return newest(
+        TableMetadata hinted = newest(
                 folder,
                 hinted(folder)
                         .orElseThrow(
                                 () -> ErrorCode.INVALID.error(
                                         "Cannot tell the current snapshot of " + path
                                                 + ": it has no metadata/version-hint.text. Give the .metadata.json file that its catalog names.")));
+        requireNoLaterCatalog(path, hinted);
+        return hinted;
+    }
+
+    /** A catalog in which the table was registered leaves the hint as it was. */
+    private void requireNoLaterCatalog(String path, TableMetadata hinted) {
+        Set<String> earlier = hinted.previousFiles().stream()
+                .map(entry -> nameOf(entry.file()))
+                .collect(Collectors.toSet());
+        for (ObjectInfo object : store.list(Locations.asFolder(locate(metadataFolder(path))), Integer.MAX_VALUE)) {
+            String name = nameOf(object.location());
+            if (OF_A_CATALOG.matcher(object.location()).find() && !earlier.contains(name)) {
+                throw ErrorCode.INVALID.error(
+                        "Cannot tell the current snapshot of " + path + ": a catalog has written " + name
+                                + " there, and does not keep version-hint.text up to date. Give the .metadata.json file that its catalog names.");
+            }
+        }
+    }
+
+    private static String nameOf(String path) {
+        return path.substring(path.lastIndexOf('/') + 1);
     }
 
     /** Each commit to such a table takes the hint away for a moment, and its writer may die then. */

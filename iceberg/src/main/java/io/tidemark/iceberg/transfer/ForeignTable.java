@@ -16,7 +16,9 @@ record ForeignTable(Description schema, int lastColumnId, List<File> files, Map<
 
     /** Whether an export keeps this property of ours and an import takes it, since later writes mean something else without it. */
     static boolean isRuleOfItsRows(String property) {
-        return property.equals(ServedProperties.LATEST_BY) || property.startsWith(DurationUnits.PREFIX);
+        return property.equals(ServedProperties.KEY)
+                || property.equals(ServedProperties.LATEST_BY)
+                || property.startsWith(DurationUnits.PREFIX);
     }
 
     record File(String location, Binding binding, RoaringBitmap deleted) {}

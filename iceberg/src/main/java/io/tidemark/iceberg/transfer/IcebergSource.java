@@ -138,7 +138,9 @@ final class IcebergSource {
                 context.parquet().inspectUnchecked(io.locate(file.data().location()), _ -> new Binding(byId, Map.of()));
         try (RowScan rows = context.parquet().open(source).rowsSkipping(List.of(column), file.deleted()::contains)) {
             while (rows.hasNext()) {
-                if (!Objects.equals(textOf(column, withoutSignOfZero(rows.next()[0])), text)) {
+                Object[] row = rows.next();
+                // A dead row comes with no values.
+                if (row.length > 0 && !Objects.equals(textOf(column, withoutSignOfZero(row[0])), text)) {
                     return false;
                 }
             }

@@ -28,6 +28,7 @@ import io.tidemark.format.part.UploadName;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.format.vector.VectorPack;
 import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.iceberg.metadata.KeyProperty;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.iceberg.write.TableHeaders;
 import io.tidemark.store.ImportPolicy;
@@ -45,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -165,6 +167,13 @@ public final class Importer {
         Map<String, String> found = new HashMap<>(foreign.properties());
         if (found.remove(ServedProperties.LATEST_BY) instanceof String latestBy) {
             requested.putIfAbsent(ServedProperties.LATEST_BY, latestBy);
+        }
+        // Identifier fields have no order, and cannot be floating-point. If they were changed since an export, they
+        // win.
+        List<String> identifiers = foreign.schema().identifiers();
+        if (found.remove(ServedProperties.KEY) instanceof String key
+                && (identifiers.isEmpty() || Set.copyOf(identifiers).equals(Set.copyOf(KeyProperty.namesIn(key))))) {
+            requested.putIfAbsent(ServedProperties.KEY, key);
         }
         TableHeader plain = TableHeaders.of(id, request.table(), foreign.schema(), foreign.lastColumnId(), requested);
         String pathColumns = PathColumns.adding("", foreign.files().stream().map(ForeignTable.File::binding));

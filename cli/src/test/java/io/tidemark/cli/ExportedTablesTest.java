@@ -1,0 +1,72 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.cli.common.ExitCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Exports that come back as imports. */
+class ExportedTablesTest {
+    @TempDir
+    static Path folder;
+
+    private static Site site;
+    private static Shell shell;
+
+    @BeforeAll
+    static void start() throws IOException {
+        site = Site.idle(folder);
+        shell = site.shell;
+    }
+
+    @AfterAll
+    static void stop() {
+        site.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            value = {"ordered | k,id", "floating | weight"},
+            delimiter = '|')
+    void anExportCarriesAKeyThatIdentifierFieldsCannot(String table, String key) throws IOException {
+        create(table, key);
+        shell.ok("export " + table + " lake/" + table);
+        shell.ok("import " + table + "_back lake/" + table);
+
+        String shown = shell.ok("table show " + table + "_back --json").out();
+        assertThat(new ObjectMapper().readTree(shown).get("key"))
+                .map(name -> name.asText())
+                .containsExactly(key.split(","));
+    }
+
+    @Test
+    void anExportsFolderIsRefusedOnceACatalogHasCommittedThere() throws IOException {
+        create("registered", "id");
+        shell.ok("export registered lake/registered");
+        Path metadata = folder.resolve("lake/registered/metadata");
+        Files.copy(metadata.resolve("v1.metadata.json"), metadata.resolve("00001-0a1b.metadata.json"));
+
+        shell.fails(ExitCode.INVALID, "import stale lake/registered", "00001-0a1b.metadata.json", "its catalog names");
+        shell.ok("import stale lake/registered/metadata/00001-0a1b.metadata.json");
+    }
+
+    @Test
+    void anExportInPlaceSaysThatItMayNotBeMaintained() {
+        create("sharing", "id");
+        assertThat(shell.ok("export sharing lake/sharing --in-place").out()).contains("never set its gc.enabled");
+    }
+
+    private static void create(String table, String key) {
+        shell.ok("table create " + table + " id:long k:string weight:double --key " + key);
+        shell.ok("write " + table + " - --format csv", "id,k,weight\n1,a,0.5\n");
+    }
+}
