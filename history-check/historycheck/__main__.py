@@ -31,6 +31,8 @@ def main() -> int:
         parser.error("Cannot slow a store that is not started here. Give --store s3, and no --url.")
     if options.command == "run" and not 0 <= options.share_held <= 1:
         parser.error(f"Invalid share, {options.share_held:g}: it must be from 0 to 1.")
+    if options.command == "run" and options.drives != 1 and (options.drives < 1 or options.store != "s3"):
+        parser.error(f"Cannot use {options.drives} drives. Give --store s3, and at least one.")
     if options.command == "run" and options.several_stores and options.separate:
         parser.error("Cannot use --several-stores with --separate.")
     if options.command == "run" and options.lose_store and not (options.several_stores and options.store == "folder"):
@@ -110,6 +112,7 @@ def _parser() -> argparse.ArgumentParser:
         "--dir", type=Path, help="keeps the record and the logs (default: a temporary folder, kept on failure)"
     )
     run.add_argument("--store", choices=["s3", "folder"], default="s3", help="s3 is MinIO behind proxies (default: s3)")
+    run.add_argument("--drives", type=int, default=1, help="of the main store's MinIO, such as 4 (default: 1)")
     run.add_argument("--separate", action="store_true", help="give each node its own network and disk; needs root")
     run.add_argument("--several-stores", action="store_true", help="add two data and two upload stores, which go away")
     run.add_argument("--lose-store", action="store_true", help="with several folders, lose and retire one on the way")

@@ -62,6 +62,14 @@ inline tellListings() {
 }
 
 #define change(b, g, value) changedBucket = b; changedGroup = g; changed = value; tellListings()
+/* With HIDES, a listing may leave out a name that is written again beside it, as on MinIO with several drives. */
+inline hide(g, names) {
+#ifdef HIDES
+    for (a : 0 .. ACTORS - 1) { shown[a * GROUPS + (g)] = shown[a * GROUPS + (g)] & ~(names) }
+#endif
+    skip
+}
+
 #define put(g, names) d_step { change(bucket, g, here(g) | (names)); everPut[g] = (REPEATS -> everPut[g] | (names) : 0) }
 
 inline beginListing() {
@@ -120,7 +128,13 @@ active proctype faults() provided (!abandoned) {
     :: atomic {
         repeats < REPEATS -> repeats++;
         select (g : 0 .. GROUPS - 1); select (b : 0 .. NAMES - 1);
-        d_step { change(bucket, g, here(g) | (everPut[g] & (1 << b))); g = 0; b = 0 }
+        d_step {
+            /* A copy under a name of its own can bring the object back, but leaves the other names alone. */
+#ifdef WITHOUT_NEW_NAMES
+            hide(g, everPut[g] & (1 << b));
+#endif
+            change(bucket, g, here(g) | (everPut[g] & (1 << b))); g = 0; b = 0
+        }
     }
     od
 }

@@ -21,6 +21,8 @@
 #define BALLOT 1
 #endif
 #define BOTH(k) (FIRST(k) | SECOND(k))
+/* What a trim leaves in the first segment that it keeps. */
+#define MARK(k) ((k) == 0 -> 4096 : ((k) == SEQUEL -> 8192 : 0))
 
 #if READS && !defined(WITHOUT_ASSUMPTION)
 /* A reader may show a slot whose twin is still on its way. That one copy must last until the twin can be listed. */
@@ -61,22 +63,29 @@ inline summarize() {
         topTerm = 0; top = NONE;
         for (n : 0 .. ENTRIES * TERMS - 1) {
             topTerm = (saw(termOf(n)) -> termOf(n) : topTerm);
-            top = (saw(termOf(n)) & BOTH(n % ENTRIES) -> n : top)
+            top = (saw(termOf(n)) & (BOTH(n % ENTRIES) | MARK(n % ENTRIES)) -> n : top)
         }
         skip
     }
 }
 
+/* With AFTER_A_TERM, all others begin once the first term has written all its entries. */
+#ifdef AFTER_A_TERM
+#define mayBegin (confirmed[0] & batch(0, 4))
+#else
+#define mayBegin true
+#endif
+
 #define sawAll(t, names) ((saw(t) & (names)) == (names))
 #define isNewest(t) (rightBucket && topTerm == (t))
 
 proctype writer(byte me) provided (!abandoned) {
-    byte t, k, i, top, topTerm;
+    byte t, k, i, top, topTerm, kept;
     short history;
     if
     :: me == 0 -> atomic { history = body[0]; k = 1 }
     :: else ->
-        atomic { select (t : 1 .. TERMS - 1); need(!taken[t]); taken[t] = 1 }
+        atomic { mayBegin; select (t : 1 .. TERMS - 1); need(!taken[t]); taken[t] = 1 }
 #ifndef WITHOUT_BALLOT
         put(t, 1);
         put(t, BALLOT & 2);
@@ -85,9 +94,17 @@ proctype writer(byte me) provided (!abandoned) {
         listAndNeed(rightBucket);
 #endif
         atomic {
-            need(top != NONE && isStored(top)); history = body[top]; top = 0; topTerm = 0;
+            need(top != NONE && isStored(top)); history = body[top];
+            kept = (LOSSES && !isFence(top % ENTRIES) -> top : 0); top = 0; topTerm = 0;
             if :: READS -> sealed[t] = 1 :: skip fi
         }
+#if LOSSES && !defined(WITHOUT_SECOND_COPY)
+        /* It copies a last slot until a listing shows two names. The bit of the missing twin stands for the new name. */
+        if
+        :: kept -> put(termOf(kept), BOTH(kept % ENTRIES)); need((here(termOf(kept)) & BOTH(kept % ENTRIES)) == BOTH(kept % ENTRIES) && bucket == REAL)
+        :: else
+        fi
+#endif
     fi;
     do
     :: atomic {
@@ -111,6 +128,8 @@ proctype writer(byte me) provided (!abandoned) {
         listAndNeed(isNewest(t) && sawAll(t, BOTH(k)));
 #endif
         d_step {
+            /* A slot that it has kept can still be read. */
+            assert(!kept || (stored[termOf(kept)] & BOTH(kept % ENTRIES)));
             publish(history); confirmed[t] = history; inFlight[t] = 0;
 #if defined(WITHOUT_CUT)
             trimBelow = (trimBelow < entry(t, k) -> entry(t, k) : trimBelow);
@@ -125,6 +144,27 @@ proctype writer(byte me) provided (!abandoned) {
 #ifdef TRIMS
 active proctype trimmer() provided (!abandoned) {
     byte e;
+#ifdef HIDES
+    byte below;
+    do
+    :: d_step {
+        below < trimBelow -> below = trimBelow;
+#ifndef WITHOUT_MARK
+        change(REAL, termOf(below), stored[termOf(below)] | MARK(below % ENTRIES))
+#endif
+    }
+    :: /* It overwrites the keys, as often as it likes. To keep the states few, all slots go with them at once. */
+        d_step {
+            below > 0;
+            for (e : 0 .. below - 1) {
+                if
+                :: isFence(e % ENTRIES) -> hide(termOf(e), BOTH(e % ENTRIES))
+                :: else -> change(REAL, termOf(e), stored[termOf(e)] & ~BOTH(e % ENTRIES))
+                fi
+            }
+            e = 0
+        }
+#else
     do
     :: atomic {
         trimBelow > 0;
@@ -134,6 +174,7 @@ active proctype trimmer() provided (!abandoned) {
 #endif
         d_step { change(REAL, termOf(e), stored[termOf(e)] & ~(BOTH(e % ENTRIES) | (e % ENTRIES -> 0 : BALLOT))); e = 0 }
     }
+#endif
     od
 }
 #endif
@@ -160,7 +201,7 @@ proctype reader() provided (!abandoned) {
     byte me = READER, reads, t, i, top, topTerm, first;
     short owed, history;
     do
-    :: atomic { reads < READS -> reads++; owed = longest }
+    :: atomic { reads < READS && mayBegin -> reads++; owed = longest }
         if
         :: /* The sequencer answers. It is asked beside the listing, and the worst order is this one. */
             atomic { reads == READS; select (t : 0 .. TERMS - 1); askSequencer() }
@@ -169,7 +210,11 @@ proctype reader() provided (!abandoned) {
 #endif
         :: /* The log is sealed. */
             reads == READS;
+#ifdef WITHOUT_LAST_SEAL
             listAndNeed(rightBucket && top != NONE && sealed[termOf(top)]);
+#else
+            listAndNeed(rightBucket && top != NONE && sealed[termOf(top)] && topTerm == termOf(top));
+#endif
             atomic { first = top; useKnownHead() }
         :: /* It searches. */
             listAndNeed(rightBucket && top != NONE);

@@ -11,7 +11,7 @@ def slots_of(store: Path, table_id: str) -> dict[int, list[Path]]:
     """By number, the objects of each slot after the first. A slot is lost only with all of them."""
     slots: dict[int, list[Path]] = {}
     for path in (store / "log" / table_id / "terms").rglob("*-slot-*"):
-        if found := re.fullmatch(r"\d\d-slot-(\d+)\.[ab]", path.name):
+        if found := re.fullmatch(r"\d\d(?:-try\w+)?-slot-(\d+)\.[abc]", path.name):
             slots.setdefault(int(found[1]), []).append(path)
     return dict(sorted(slots.items()))
 

@@ -14,12 +14,17 @@ BUCKET = "history"
 
 
 @contextlib.contextmanager
-def minio(folder: Path, port: int, secret: str = "", bucket: str = BUCKET) -> Iterator[dict[str, str]]:
+def minio(folder: Path, port: int, secret: str = "", bucket: str = BUCKET, drives: int = 1) -> Iterator[dict[str, str]]:
     """Yields its address and credentials as environment variables."""
     user, secret, address = "history", secret or secrets.token_hex(16), f"127.0.0.1:{port}"
     environment = os.environ | {"MINIO_ROOT_USER": user, "MINIO_ROOT_PASSWORD": secret}
     environment |= {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "MINIO_CALLHOME_ENABLE": "off"}
-    command = ["minio", "server", "--quiet", "--address", address, str(folder / "store")]
+    place = str(folder / "store")
+    if drives > 1:
+        place += f"/drive{{1...{drives}}}"
+        # Otherwise it refuses drives that share the system's disk.
+        environment["MINIO_CI_CD"] = "1"
+    command = ["minio", "server", "--quiet", "--address", address, place]
     with (
         open(folder / "minio.log", "wb") as log,
         subprocess.Popen(command, env=environment, stdout=log, stderr=log) as process,

@@ -21,7 +21,7 @@ async def trial(folder: Path, options: Namespace) -> None:
     cluster = Cluster(options.program, first, folder / "cluster", options.separate, options.faketime, options.set)
     cluster.stops_clocks = options.stop_clocks
     cluster.trusts_clocks = options.trust_clocks
-    async with cluster.running(options.store, options.servers, options.workers, options.several_stores):
+    async with cluster.running(options.store, options.servers, options.workers, options.several_stores, options.drives):
         arguments = [f"--dir={folder}", f"--lake={cluster.lake}", f"--seed={options.seed}", f"--rate={options.rate}"]
         arguments += [f"--seconds={options.seconds + 600}", *(f"--url={node.url}" for node in cluster.servers)]
         arguments += [f"--worker={node.peer_url}" for node in cluster.workers]

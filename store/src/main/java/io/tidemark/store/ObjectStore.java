@@ -92,7 +92,10 @@ public interface ObjectStore extends AutoCloseable {
         return StoreHealth.UNWATCHED;
     }
 
-    /** For unique names only. */
+    /**
+     * For unique names only. A store may leave an object out of a listing while a repeat of this request lands, so a name that
+     * listings must show takes {@link #putIfAbsent}. The exception is a slot of a log, which is sent only once.
+     */
     void put(String location, byte[] bytes);
 
     /** Returns false if the object exists, which may be through an earlier attempt of this very call. */

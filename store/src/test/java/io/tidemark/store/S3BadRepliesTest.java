@@ -124,6 +124,13 @@ class S3BadRepliesTest {
     }
 
     @Test
+    void aPlainPutOfASlotIsNeverRepeated() {
+        play(new Reply(500, null, 0, ""), EMPTY);
+        assertFails(ErrorCode.UNAVAILABLE, "500", () -> store.put("log/t/terms/1/98-slot-1.a", new byte[1]));
+        assertThat(requests).hasSize(1);
+    }
+
+    @Test
     void bulkPutSignsAChecksumInPlaceOfTheBody() {
         script.addAll(List.of(new Reply(500, null, 0, ""), EMPTY));
         store.put("key", "123456789".getBytes(StandardCharsets.UTF_8));

@@ -120,10 +120,10 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
                     expiring.getFirst().id(),
                     node.scheduler().uniqueName());
             node.store()
-                    .put(
+                    .putIfAbsent(
                             paths.released() + name,
                             FORMAT.seal(Smile.write(new Stored(files, versions.isEmpty() ? null : versions, number))));
-            node.store().put(witnessOf(paths.released() + name), new byte[0]);
+            node.store().putIfAbsent(witnessOf(paths.released() + name), new byte[0]);
         }
         return number;
     }
@@ -181,7 +181,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
     public void addVersions(TableState state, List<FileVersion> versions) {
         if (!versions.isEmpty()) {
             String list = paths.released() + node.scheduler().uniqueName() + ONLY_VERSIONS;
-            node.store().put(list, FORMAT.seal(Smile.write(new Stored(List.of(), versions, 0))));
+            node.store().putIfAbsent(list, FORMAT.seal(Smile.write(new Stored(List.of(), versions, 0))));
         }
     }
 
@@ -192,14 +192,14 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
             List<Released> files = locations.stream()
                     .map(location -> new Released(location, 0, 0))
                     .toList();
-            node.store().put(list, FORMAT.seal(Smile.write(new Stored(files, null, 0))));
-            node.store().put(witnessOf(list), new byte[0]);
+            node.store().putIfAbsent(list, FORMAT.seal(Smile.write(new Stored(files, null, 0))));
+            node.store().putIfAbsent(witnessOf(list), new byte[0]);
         }
     }
 
     /** Says that others have left too, until an operator deletes the mark. */
     public void markIncomplete() {
-        node.store().put(witnessFolder(paths) + INCOMPLETE, new byte[0]);
+        node.store().putIfAbsent(witnessFolder(paths) + INCOMPLETE, new byte[0]);
     }
 
     static boolean hasOnlyVersions(String list) {
@@ -217,7 +217,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         lists.stream()
                 .map(this::witnessOf)
                 .filter(witness -> !present.contains(witness))
-                .forEach(witness -> node.store().put(witness, new byte[0]));
+                .forEach(witness -> node.store().putIfAbsent(witness, new byte[0]));
     }
 
     /** The lists that are damaged, and the witnesses of those that are gone. */
@@ -329,7 +329,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
             if (!veiled.equals(files)) {
                 String successor = firstIdOf(list) + node.scheduler().uniqueName();
                 node.store()
-                        .put(
+                        .putIfAbsent(
                                 successor,
                                 FORMAT.seal(Smile.write(new Stored(veiled, stored.versions(), stored.number()))));
                 if (read(successor).map(Stored::files).equals(Optional.of(veiled))) {

@@ -59,11 +59,21 @@ class StalledTimeTest {
         ObjectStore store = new ForwardingStore(new MemoryStore()) {
             @Override
             public void put(String location, byte[] bytes) {
+                stall(location);
+                super.put(location, bytes);
+            }
+
+            @Override
+            public boolean putIfAbsent(String location, byte[] bytes) {
+                stall(location);
+                return super.putIfAbsent(location, bytes);
+            }
+
+            private void stall(String location) {
                 if (stalling && location.contains("-slot-")) {
                     stalled.complete(true);
                     scheduler.await(released);
                 }
-                super.put(location, bytes);
             }
         };
         return new NodeContext(

@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * name. It reads the stored format by itself, and shares no code with the log.
  */
 final class TermHistory {
-    private static final Pattern NAME = Pattern.compile(
-            "(?<segment>(?<term>\\d+/\\d+-\\w+)/\\d+/\\d+-(?<kind>[a-z]+)-(?<first>\\d+)/)(0-fence|.*-slot-(?<slot>\\d+))\\.[ab]");
+    private static final Pattern NAME =
+            Pattern.compile("(?<segment>(?<term>\\d+/\\d+-\\w+)/\\d+/\\d+-(?<kind>[a-z]+)-(?<first>\\d+)/)"
+                    + "((0-fence|.*-slot-(?<slot>\\d+))\\.[abc]|(?<mark>kept|swept))");
     private static final int KEY_BYTES = 32;
 
     private record Segment(
@@ -56,7 +57,7 @@ final class TermHistory {
         Matcher name = parse(location);
         String term = name.group("term");
         newestTerm = term.compareTo(newestTerm) < 0 ? term : newestTerm;
-        if (name.group("kind").equals("ballot")) {
+        if (name.group("kind").equals("ballot") || name.group("mark") != null) {
             return;
         }
         String folder = name.group("segment");

@@ -80,7 +80,8 @@ public final class Losses {
         client.process().sleep(SETTLING);
         stopServers();
         List<String> slots = inLog("terms/").stream()
-                .filter(name -> name.contains("-slot-") && Long.parseLong(name.replaceAll(".*-|\\.[ab]$", "")) >= first)
+                .filter(name ->
+                        name.contains("-slot-") && Long.parseLong(name.replaceAll(".*-|\\.[abc]$", "")) >= first)
                 .toList();
         if (checkpointedSlot() >= first || slots.stream().noneMatch(name -> name.contains("-slot-" + first + "."))) {
             return;
@@ -90,13 +91,13 @@ public final class Losses {
         expectDamage("A log without its newest slots", "-slot-", client::table);
     }
 
-    /** Of the origin, a ballot, a fence or a slot. */
+    /** Of the origin, a ballot, a fence or a slot. A trim's mark has no twin. */
     private void loseOneOfTwins() {
         client.process().sleep(SETTLING);
         stopServers();
         List<String> names = inLog("terms/");
         String lost = cluster.world().dice().oneOf(names.subList(0, Math.min(names.size(), 10)));
-        if (names.contains(lost.replaceFirst(".$", lost.endsWith("a") ? "b" : "a"))) {
+        if (lost.endsWith("ept") || names.contains(lost.replaceFirst(".$", lost.endsWith("a") ? "b" : "a"))) {
             cluster.oracle().sabotage(lost);
         }
         cluster.servers().forEach(Machine::restart);

@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 
 /** A store goes back to an earlier state. An oracle knows one history, so this has a store and a log of its own, whose records are fences. */
 final class Setbacks {
@@ -272,9 +273,12 @@ final class Setbacks {
 
     private List<String> namesOfNewestSlot() {
         String log = TableLog.folderOf(header.id());
-        List<String> twins = locationsIn(log + "terms/").stream()
+        List<String> slots = locationsIn(log + "terms/").stream()
                 .filter(name -> name.contains("-slot-"))
-                .limit(2)
+                .toList();
+        UnaryOperator<String> slotOf = name -> name.replaceFirst("(-try\\w+)?-slot-.*", "");
+        List<String> twins = slots.stream()
+                .takeWhile(name -> slotOf.apply(name).equals(slotOf.apply(slots.getFirst())))
                 .toList();
         return twins.isEmpty() ? List.of(locationsIn(log + "slots/").getLast()) : twins;
     }

@@ -18,16 +18,13 @@ final class LogMutations {
                             "ballot-first",
                             "A successor lists after its ballot",
                             "Go by the listing before it",
-                            new Edit(
-                                    "TermWriter",
-                                    "judge(top, ballot).map(_ -> top)",
-                                    "judge(top, ballot).map(_ -> before)"))
+                            new Edit("TermWriter", ".map(_ -> top)", ".map(_ -> before)"))
                     .shownBy("TermsTest#aSuccessorKeeps*"),
             new Mutation(
                             "slot-listed",
                             "A slot counts only once a listing has shown it",
                             "Believe the puts",
-                            new Edit("TermWriter", "top.shows(names) ?", "top.hasOrigin() ?"))
+                            new Edit("TermWriter", "shows.test(top) ?", "top.hasOrigin() ?"))
                     .shownBy("BlankStoreTest#aSlotThatWent*"),
             new Mutation(
                             "origin-listed",
@@ -48,7 +45,7 @@ final class LogMutations {
                             "twin-read",
                             "Either name of an object stands in for the other",
                             "Read only the first",
-                            new Edit("TermLog", "read.apply(names.getLast())", "read.apply(names.getFirst())"))
+                            new Edit("TermLog", "read.apply(other)", "read.apply(first)"))
                     .shownBy("TermsTest#anyOneObject*"),
             new Mutation(
                             "dead-slot",
@@ -93,14 +90,58 @@ final class LogMutations {
                     "segment-kept",
                     "A trim spares the segment of the slot after its checkpoint",
                     "Take it too",
-                    new Edit("TermLog", "firstSlot() > checkpointSlot + 1", "firstSlot() < 0")),
+                    new Edit("TermTrim", "firstSlot() > checkpointSlot + 1", "firstSlot() < 0")),
             new Mutation(
                             "key-destroyed",
                             "A trim destroys the key of a segment",
                             "Delete only its slots",
                             new Edit(
-                                    "TermLog", "segment.fence().both().forEach(name -> put(name, Fence.blank()));", ""))
+                                    "TermTrim",
+                                    "keys.reversed().forEach(fence -> store.put(fence.location(), Fence.blank()));",
+                                    ""))
                     .shownBy("StalledPutTest#aSlotThatLands*"),
+            new Mutation(
+                            "slot-written-once",
+                            "No name of a slot is written twice",
+                            "Repeat the plain put",
+                            new Edit("SlotPuts", "if (number == 0)", "if (number % 2 == 0)"))
+                    .shownBy("TermsTest#noNameIsWrittenTwice*"),
+            new Mutation(
+                            "pair-below-level-7",
+                            "Below level 7 a slot has a name that all nodes know",
+                            "Take any names",
+                            new Edit("SlotPuts", "level < LEVEL_OF_FURTHER_COPIES", "false"))
+                    .shownBy("TermsTest#noNameIsWrittenTwice*"),
+            new Mutation(
+                            "kept-slot-copied",
+                            "A successor copies a last slot that has one name",
+                            "Keep it as it is",
+                            new Edit("TermWriter", "top.copiesOfEnd() == 1", "false"))
+                    .shownBy("TermsTest#aSuccessorCopies*"),
+            new Mutation(
+                            "known-slot-followed",
+                            "A fence follows the segment of the last slot that its writer knows",
+                            "Go by the listing",
+                            new Edit("TermWriter", "log.holderOf(lastSlot, top)", "log.holderOf(top.end(), top)"))
+                    .shownBy("TermsTest#aSuccessorContinues*"),
+            new Mutation(
+                            "kept-marked",
+                            "A trim marks the segment that it keeps before it overwrites a fence",
+                            "Leave no mark",
+                            new Edit("TermTrim", "log.putOnce(kept.keptMark(), Fence.blank());", ""))
+                    .shownBy("TermsTest#aReaderSeesPast*"),
+            new Mutation(
+                            "seal-is-last",
+                            "A seal ends the log only if no later ballot is listed",
+                            "Look only at the fences",
+                            new Edit("Top", "&& confirms(this)", ""))
+                    .shownBy("TermsTest#aReaderSeesPast*"),
+            new Mutation(
+                            "passed-over-swept",
+                            "A sweep destroys the keys of segments outside the chain",
+                            "Follow only the chain",
+                            new Edit("TermTrim", "erase(older, kept.segment());", ""))
+                    .shownBy("TermsTest#aSweepDestroys*"),
             new Mutation(
                             "key-put-once",
                             "A fence is put only if it is absent",
@@ -143,8 +184,8 @@ final class LogMutations {
                             "Let the question end it",
                             new Edit(
                                     "TermWriter",
-                                    "return confirm(names).map(stored -> {",
-                                    "confirmedNanos = startNanos; return confirm(names).map(stored -> {"))
+                                    "return confirm(puts::areShownBy).map(stored -> {",
+                                    "confirmedNanos = startNanos; return confirm(puts::areShownBy).map(stored -> {"))
                     .shownBy("TermsTest#aFailedRequest*"),
             new Mutation(
                             "witness-failed",

@@ -24,6 +24,8 @@ public final class Faults {
 
     private static final Duration UNTIL_SET_RIGHT = Duration.ofSeconds(2);
 
+    static final Duration REWRITING = Duration.ofMillis(30);
+
     private record Link(String from, String to) {}
 
     private record Refusal(Predicate<Call> calls, Function<Call, TidemarkException> error) {}
@@ -36,6 +38,7 @@ public final class Faults {
     private final Map<String, Long> wrongBytes = new HashMap<>();
     private final List<Predicate<String>> swallowed = new ArrayList<>();
     private final List<String> locked = new ArrayList<>();
+    private final List<String> unlisted = new ArrayList<>();
     private boolean storeLocksNames;
     private Rates rates = Rates.NONE;
     private Duration clockStop = Duration.ZERO;
@@ -131,6 +134,21 @@ public final class Faults {
             world.reach(RarePath.PUT_SWALLOWED);
         }
         return lost;
+    }
+
+    /** As on MinIO with several drives, listings lack an object while it is put again. That is so whenever the store has faults. */
+    boolean unlistsWhileRewritten(String location) {
+        if (rates.store() == 0 && rates.logWrites() == 0) {
+            return false;
+        }
+        world.reach(RarePath.UNLISTED_WHILE_REWRITTEN);
+        unlisted.add(location);
+        world.after(REWRITING, () -> unlisted.remove(location));
+        return true;
+    }
+
+    List<String> unlisted() {
+        return unlisted;
     }
 
     /** As on MinIO, a name is then locked while a put-if-absent of it is on its way. Only pings wait for that. */

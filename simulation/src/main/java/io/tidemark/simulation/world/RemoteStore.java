@@ -67,13 +67,18 @@ public final class RemoteStore implements ObjectStore {
     @Override
     public void put(String location, byte[] bytes) {
         byte[] sent = bytes.clone();
-        send(Call.Verb.PUT, location, () -> {
-            if (!faults.swallows(location)) {
-                objects.put(location, sent);
-                landed(location, sent);
+        boolean replaced = send(Call.Verb.PUT, location, () -> {
+            if (faults.swallows(location)) {
+                return false;
             }
-            return true;
+            boolean again = objects.stat(location).isPresent();
+            objects.put(location, sent);
+            landed(location, sent);
+            return again && faults.unlistsWhileRewritten(location);
         });
+        if (replaced) {
+            process.sleep(Faults.REWRITING);
+        }
     }
 
     @Override
@@ -127,7 +132,15 @@ public final class RemoteStore implements ObjectStore {
 
     @Override
     public List<ObjectInfo> list(String folder, int limit) {
-        return send(Call.Verb.LIST, folder, () -> objects.list(folder, limit));
+        return send(Call.Verb.LIST, folder, () -> {
+            List<String> unlisted = faults.unlisted();
+            return unlisted.isEmpty()
+                    ? objects.list(folder, limit)
+                    : objects.list(folder, Integer.MAX_VALUE).stream()
+                            .filter(found -> !unlisted.contains(found.location()))
+                            .limit(limit)
+                            .toList();
+        });
     }
 
     /** A bucket may give a page fewer names than were asked for. */

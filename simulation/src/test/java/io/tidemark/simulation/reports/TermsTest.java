@@ -39,11 +39,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log by terms alone, in the races and losses that its model has. Each record sets a property of the table. */
@@ -53,6 +55,7 @@ class TermsTest {
 
     private final Turns world = new Turns(Turns.StoreKind.AWS);
     private final Scheduler scheduler = world.user();
+    private final List<String> rewritten = new ArrayList<>();
     private ObjectStore objects = new MemoryStore();
 
     @Test
@@ -224,6 +227,131 @@ class TermsTest {
             assertThat(objects.list("log/t/terms/", 99).stream().skip(4))
                     .isNotEmpty()
                     .allMatch(found -> found.size() == Envelope.OVERHEAD_BYTES);
+        });
+    }
+
+    /** Each put in turn is overdue, or lands and fails. Level 6 has nodes that know only the pair of a slot's names. */
+    @ParameterizedTest
+    @CsvSource({"6, false", "6, true", "7, false", "7, true"})
+    void noNameIsWrittenTwiceButAFenceThatATrimHasPassed(int level, boolean fails) {
+        world.run(_ -> {
+            for (String step :
+                    List.of("origin", "ballot", "opening.*fence", "-slot-3", "-slot-4", "witness/", "checkpoints/")) {
+                objects = new MemoryStore();
+                Server first = new Server();
+                Server second = new Server();
+                for (Server server : List.of(first, second)) {
+                    for (int put = 0; put < 2; put++) {
+                        if (!fails) {
+                            server.before("put .*" + step + ".*", () -> scheduler.sleep(Duration.ofSeconds(1)));
+                        } else if (step.matches("ballot|opening.*|-slot-.*")) {
+                            server.repliesToLose.add(".*" + step + ".*");
+                        }
+                    }
+                }
+                first.create(level).record("a");
+                second.lead().record("b");
+                assertThat(names(".*-slot-[234].[ab]").stream().map(name -> name.replaceFirst(".*-slot-(.)..", "$1")))
+                        .as(step)
+                        .containsAll(level == 6 ? List.of("2", "3", "4") : List.of());
+                assertThat(new Server().read()).containsOnly("a", "b");
+                scheduler.sleep(Duration.ofSeconds(2));
+                assertThat(rewritten).as(step).isEmpty();
+
+                second.trim();
+
+                assertThat(rewritten).isNotEmpty().allMatch(name -> name.matches(".*(sequel-2|opening-3)/0-fence.."));
+                rewritten.clear();
+            }
+        });
+    }
+
+    @Test
+    void aSuccessorCopiesALastSlotThatHasOneName() {
+        tell(first -> {
+            first.before("put .*-slot-2.b", () -> first.requestsLeft = 0);
+            scheduler.start(() -> first.record("kept"));
+            scheduler.sleep(REQUEST.multipliedBy(5));
+            assertThat(names(".*-slot-2.*")).hasSize(1);
+
+            assertThat(new Server().lead().read()).containsOnly("kept");
+            lose(".*-slot-2.a");
+
+            assertThat(new Server().read()).containsOnly("kept");
+        });
+    }
+
+    /** A sequencer of release 0.6.0 puts a slot again, which can hide it. */
+    @Test
+    void aSuccessorContinuesFromASlotThatItKnowsAndItsListingLacks() {
+        tell(first -> {
+            first.record("old");
+            first.trim();
+            first.record("kept");
+            Server second = new Server();
+            Head seen = second.timeline.freshAndWhole();
+            second.hidden = ".*-slot-3.*";
+
+            Sequencer.takeOver(second.timeline, scheduler, seen, "successor");
+
+            assertThat(new Server().read()).containsOnly("old", "kept");
+        });
+    }
+
+    /** Its listings miss the newest segment, and each fence that a trim overwrites meanwhile. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReaderSeesPastFencesThatATrimHides(boolean rested) {
+        tell(first -> {
+            first.record("old");
+            if (rested) {
+                first.submit(new Rested(null));
+                first.sequencer().close();
+                first.timeline.keepOnlyACheckpoint(first.timeline.known());
+            }
+            Server reader = new Server().loaded();
+            List<String> earlier = names(".*/terms/.*");
+            Server second = new Server().lead();
+            second.record("kept");
+            second.trim();
+            scheduler.sleep(REQUEST.multipliedBy(2));
+            lose("witness/.*");
+            Witness.beginWhereMissing(objects, objects, scheduler);
+            Predicate<String> lasting = name -> earlier.contains(name) || name.contains("ballot");
+            reader.nextListing = termsThat(lasting);
+            List<ObjectInfo> next = termsThat(lasting.or(name -> name.endsWith("kept")));
+            reader.before("list .*/terms/", () -> {});
+            reader.before("list .*/terms/", () -> reader.nextListing = next);
+
+            assertThat(reader.read()).containsOnly("old", "kept");
+        });
+    }
+
+    @Test
+    void aSweepDestroysTheKeyOfASegmentThatASuccessorHasPassedOver() {
+        tell(first -> {
+            first.record("old");
+            first.trim();
+            Server second = new Server().lead();
+            TableLog log = second.timeline.log();
+            Head cut = second.sequencer().cut();
+            log.writeCheckpoint(cut);
+            log.trimFromBoundaryThrough(cut.slot());
+            assertThat(new TableLog(objects, "t").holdsOnly(_ -> true, 9)).isFalse();
+            for (int segment = 0; segment < 400; segment++) {
+                second.record("new");
+                cut = second.sequencer().cut();
+                log.writeCheckpoint(cut);
+                log.trimFromBoundaryThrough(cut.slot());
+            }
+
+            second.trim();
+
+            assertThat(new TableLog(objects, "t").holdsOnly(_ -> true, 9)).isTrue();
+            assertThat(termsThat(name -> name.contains("fence")))
+                    .filteredOn(found -> found.size() > Envelope.OVERHEAD_BYTES)
+                    .hasSize(2);
+            assertThat(names(".*swept")).hasSize(1);
         });
     }
 
@@ -538,6 +666,12 @@ class TermsTest {
                 .toList();
     }
 
+    private List<ObjectInfo> termsThat(Predicate<String> test) {
+        return objects.list("log/t/terms/", Integer.MAX_VALUE).stream()
+                .filter(found -> test.test(found.location()))
+                .toList();
+    }
+
     /** Returns what puts them back. */
     private Runnable lose(String pattern) {
         List<String> names = names(pattern);
@@ -553,6 +687,8 @@ class TermsTest {
         final Timeline timeline;
         final List<BooleanSupplier> putsOfFences = new ArrayList<>();
         List<ObjectInfo> nextListing = List.of();
+        final List<String> repliesToLose = new ArrayList<>();
+        String hidden = "";
         boolean takesWrites = true;
         Duration putDelay = Duration.ZERO;
         int requestsLeft = Integer.MAX_VALUE;
@@ -650,7 +786,10 @@ class TermsTest {
                 nextListing = List.of();
                 return given;
             }
-            return send(() -> objects.list(folder, limit));
+            return send(() -> objects.list(folder, Integer.MAX_VALUE).stream()
+                    .filter(found -> !found.location().matches(hidden))
+                    .limit(limit)
+                    .toList());
         }
 
         @Override
@@ -669,6 +808,7 @@ class TermsTest {
         @Override
         public void put(String location, byte[] bytes) {
             write(location, () -> {
+                objects.stat(location).ifPresent(_ -> rewritten.add(location));
                 objects.put(location, bytes);
                 return true;
             });
@@ -688,7 +828,15 @@ class TermsTest {
             if (location.contains("fence")) {
                 putsOfFences.add(request);
             }
-            return send(request::getAsBoolean);
+            boolean answer = send(request::getAsBoolean);
+            if (repliesToLose.stream()
+                    .filter(location::matches)
+                    .findFirst()
+                    .filter(repliesToLose::remove)
+                    .isPresent()) {
+                throw ErrorCode.UNAVAILABLE.error("No reply");
+            }
+            return answer;
         }
 
         private <T> T send(Supplier<T> request) {

@@ -4,11 +4,17 @@ import io.tidemark.core.Envelope;
 import java.io.ByteArrayInputStream;
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.SdkPlugin;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 
 /** The first bytes of an array as a request body, without the copy that the SDK's own factories make. */
 record Payload(byte[] bytes, int length) {
+    private static final SdkPlugin ONE_TRY =
+            client -> client.overrideConfiguration(calls -> calls.retryStrategy(AwsRetryStrategy.doNotRetry()));
+
     RequestBody body() {
         return RequestBody.fromContentProvider(
                 () -> new ByteArrayInputStream(bytes, 0, length), length, "application/octet-stream");
@@ -22,6 +28,22 @@ record Payload(byte[] bytes, int length) {
     }
 
     void putAt(S3Client client, S3Address object) {
-        client.putObject(put -> put.bucket(object.bucket()).key(object.key()).checksumCRC32C(crc32c()), body());
+        client.putObject(requestFor(object).build(), body());
+    }
+
+    /** With no second try, since the first may still land. */
+    void putOnceAt(S3Client client, S3Address object) {
+        client.putObject(
+                requestFor(object)
+                        .overrideConfiguration(call -> call.addPlugin(ONE_TRY))
+                        .build(),
+                body());
+    }
+
+    private PutObjectRequest.Builder requestFor(S3Address object) {
+        return PutObjectRequest.builder()
+                .bucket(object.bucket())
+                .key(object.key())
+                .checksumCRC32C(crc32c());
     }
 }

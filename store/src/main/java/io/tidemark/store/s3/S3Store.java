@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -43,6 +44,9 @@ public final class S3Store implements ObjectStore {
     private static final int NOT_IMPLEMENTED = 501;
     /** A store may say nothing while it copies, and a request times out after 20 s of silence. */
     private static final long LARGEST_COPY_BYTES = 600L << 20;
+
+    /** Listings must show it, and MinIO with several drives can hide an object while it is written again. Its sequencer has other names to try. */
+    private static final Pattern SLOT = Pattern.compile("log/[^/]+/terms/.*-slot-");
 
     private final S3Address root;
     private final S3Endpoint endpoint;
@@ -97,7 +101,12 @@ public final class S3Store implements ObjectStore {
     public void put(String location, byte[] bytes) {
         S3Address object = own(location);
         S3Errors.call("write", object, () -> {
-            new Payload(bytes, bytes.length).putAt(client, object);
+            Payload payload = new Payload(bytes, bytes.length);
+            if (SLOT.matcher(location).lookingAt()) {
+                payload.putOnceAt(client, object);
+            } else {
+                payload.putAt(client, object);
+            }
             return true;
         });
     }

@@ -269,6 +269,7 @@ public final class TableLog {
                         && (checkpointed.getCount() == 0 || kept.getLast() >= checkpointed.getMin()));
         return kept.size() <= mostSlots
                 && unbroken
+                && !terms.hasKeysBefore(chain)
                 && checkpointed.getMin() >= firstSlot - 1
                 && kept.stream()
                         .allMatch(slot -> read(chain, slot)

@@ -200,6 +200,17 @@ class StaleSequencerTest {
             @Override
             public void put(String location, byte[] bytes) {
                 super.put(location, bytes);
+                delayReply(location);
+            }
+
+            @Override
+            public boolean putIfAbsent(String location, byte[] bytes) {
+                boolean created = super.putIfAbsent(location, bytes);
+                delayReply(location);
+                return created;
+            }
+
+            private void delayReply(String location) {
                 if (location.contains("-slot-") && slowLogReply.get()) {
                     scheduler.await(fileInspected);
                 }

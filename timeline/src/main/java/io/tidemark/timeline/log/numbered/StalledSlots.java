@@ -66,7 +66,8 @@ final class StalledSlots {
             return false;
         }
         // An empty one would pass for a claim, and stay for ever.
-        store.put(holes + LogNames.digits(slot), HOLE.seal(LogNames.digits(slot).getBytes(StandardCharsets.UTF_8)));
+        store.putIfAbsent(
+                holes + LogNames.digits(slot), HOLE.seal(LogNames.digits(slot).getBytes(StandardCharsets.UTF_8)));
         return log.copies().put(slot, batch);
     }
 

@@ -21,6 +21,10 @@ public final class Chain {
         return newestFirst.isEmpty() ? end + 1 : newestFirst.getLast().segment().firstSlot();
     }
 
+    Optional<Segment> oldest() {
+        return newestFirst.reversed().stream().map(Fence::segment).findFirst();
+    }
+
     public long end() {
         return end;
     }
@@ -36,7 +40,7 @@ public final class Chain {
 
     byte[] read(long slot) {
         Fence fence = fenceOf(slot).orElseThrow(() -> new MissingObjectException(locationOf(slot)));
-        return log.read(fence.segment().slot(slot).both(), (bytes, location) -> fence.decrypt(slot, bytes, location));
+        return log.readSlot(fence, slot);
     }
 
     String locationOf(long slot) {

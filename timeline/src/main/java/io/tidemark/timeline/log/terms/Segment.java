@@ -1,6 +1,7 @@
 package io.tidemark.timeline.log.terms;
 
 import io.tidemark.timeline.log.LogNames;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -12,11 +13,13 @@ import java.util.regex.Pattern;
  * <pre>
  * ~TERM-TOKEN/~NUMBER-KIND-FIRST/0-fence.a, .b
  * ~TERM-TOKEN/~NUMBER-KIND-FIRST/~N-slot-N.a, .b
+ * ~TERM-TOKEN/~NUMBER-KIND-FIRST/~N-tryX-slot-N.c   a further copy
+ * ~TERM-TOKEN/~NUMBER-KIND-FIRST/kept, swept        see {@link TermTrim}
  * </pre>
  *
  * {@code ~X} counts down, and has a slash before its last two digits, since a listing on a disk reads each folder whole.
  *
- * @param firstSlot all slots before it are in earlier segments
+ * @param firstSlot all slots before it are in earlier segments. A ballot counts its tries there.
  */
 record Segment(Term term, long number, Kind kind, long firstSlot) {
     enum Kind {
@@ -30,13 +33,17 @@ record Segment(Term term, long number, Kind kind, long firstSlot) {
         SEAL
     }
 
-    /** @param slot zero for a fence */
-    record Name(Segment segment, long slot) {}
+    /**
+     * @param slot zero for a fence or a mark
+     * @param isMark it is listed after all slots of its segment
+     */
+    record Name(Segment segment, long slot, boolean isMark) {}
 
     private static final int COUNTER_DIGITS = 10;
     private static final long COUNTDOWN_START = 9_999_999_999L;
     private static final Pattern NAME = Pattern.compile("(\\d{8})/(\\d\\d)-(\\w+)/(\\d{8})/(\\d\\d)"
-            + "-(ballot|opening|sequel|seal)-(\\d{1,16})/(?:0-fence|\\d{14}/\\d\\d-slot-(\\d{1,16}))\\.[ab]");
+            + "-(ballot|opening|sequel|seal)-(\\d{1,16})/"
+            + "(?:(?:0-fence|\\d{14}/\\d\\d(?:-try\\w+)?-slot-(\\d{1,16}))\\.[abc]|(kept|swept))");
 
     static Optional<Name> parse(String name) {
         Matcher found = NAME.matcher(name);
@@ -48,7 +55,8 @@ record Segment(Term term, long number, Kind kind, long firstSlot) {
                 COUNTDOWN_START - Long.parseLong(found.group(4) + found.group(5)),
                 Kind.valueOf(found.group(6).toUpperCase(Locale.ROOT)),
                 Long.parseLong(found.group(7)));
-        return Optional.of(new Name(segment, found.group(8) == null ? 0 : Long.parseLong(found.group(8))));
+        return Optional.of(
+                new Name(segment, found.group(8) == null ? 0 : Long.parseLong(found.group(8)), found.group(9) != null));
     }
 
     boolean isLaterThan(Segment other) {
@@ -66,6 +74,30 @@ record Segment(Term term, long number, Kind kind, long firstSlot) {
 
     Pair slot(long slot) {
         return new Pair(folder() + nested(LogNames.countdown(slot)) + "-slot-" + slot);
+    }
+
+    /** Only nodes that know level 7 see it. */
+    String furtherCopy(long slot, String unique) {
+        return folder() + nested(LogNames.countdown(slot)) + "-try" + unique + "-slot-" + slot + ".c";
+    }
+
+    List<String> copiesAmong(List<String> names, long slot) {
+        Optional<Name> wanted = Optional.of(new Name(this, slot, false));
+        return names.stream().filter(name -> parse(name).equals(wanted)).toList();
+    }
+
+    /** It has every copy of the slot, and at most 99 other slots. */
+    String folderOf(long slot) {
+        String name = slot(slot).stem();
+        return name.substring(0, name.lastIndexOf('/') + 1);
+    }
+
+    String keptMark() {
+        return folder() + "kept";
+    }
+
+    String sweptMark() {
+        return folder() + "swept";
     }
 
     private static String counter(long number) {

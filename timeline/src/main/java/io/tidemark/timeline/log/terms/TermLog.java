@@ -1,7 +1,6 @@
 package io.tidemark.timeline.log.terms;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FifoMap;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.store.ObjectInfo;
@@ -9,16 +8,19 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.health.WatchedStore;
 import io.tidemark.timeline.log.TableLog;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The objects under {@code log/TABLE/terms/}: the origin, and then the {@linkplain Segment segments}. Only slots are ever deleted. */
+/**
+ * The objects under {@code log/TABLE/terms/}: the origin, and then the {@linkplain Segment segments}. Only slots are ever deleted.
+ *
+ * <p>A store may leave an object out of a listing while it is written again. So no name is written twice, but for the fences that a
+ * {@linkplain TermTrim trim} has passed, which nobody needs to see.
+ */
 public final class TermLog {
     /** The origin, a fence, and one more. To fill a longer listing, a versioned bucket may step over many deleted slots. */
     static final int NAMES_TO_READ = 5;
@@ -26,7 +28,6 @@ public final class TermLog {
     /** With room for those of rivals. */
     static final int NAMES_WITH_BALLOTS = 12;
 
-    private static final int NAMES_TO_SWEEP = 1000;
     private static final int FENCES_REMEMBERED = 4;
 
     private final ObjectStore store;
@@ -42,7 +43,7 @@ public final class TermLog {
     /** They must be stored before the slot that the first term follows. */
     public List<Runnable> putsOfOrigin() {
         return Pair.ORIGIN.both().stream()
-                .<Runnable>map(name -> () -> put(name, Fence.blank()))
+                .<Runnable>map(name -> () -> putOnce(name, Fence.blank()))
                 .toList();
     }
 
@@ -80,58 +81,15 @@ public final class TermLog {
     /**
      * Deletes the segments that end by a checkpoint, and destroys their keys. Returns false if the log has no segment.
      *
-     * @param sweeps also looks for slots that landed after an earlier trim, which nobody can read
+     * @param sweeps also looks for the segments that a successor has passed over, and for slots that landed after an earlier trim
      */
     public boolean trimThrough(long checkpointSlot, boolean sweeps) {
-        Top top = list(NAMES_TO_READ);
-        if (top.last() == null) {
-            return false;
-        }
-        if (!top.endsWithASlot() && !top().confirms(top)) {
-            throw ErrorCode.UNAVAILABLE.error("Cannot trim " + folder + " while it changes its sequencer");
-        }
-        Fence kept = readFence(top.last(), top);
-        while (kept != null && kept.segment().firstSlot() > checkpointSlot + 1) {
-            kept = kept.previous() == null ? null : readFence(kept.previous(), top);
-        }
-        if (kept != null) {
-            segmentsBefore(kept, top, sweeps).forEach(this::erase);
-        }
-        return true;
+        return new TermTrim(this, store).through(checkpointSlot, sweeps);
     }
 
-    /** Oldest first, so that a trim which is cut short leaves no key behind a destroyed one. */
-    private SortedSet<Segment> segmentsBefore(Fence kept, Top top, boolean sweeps) {
-        SortedSet<Segment> older =
-                new TreeSet<>(Comparator.comparing(Segment::folder).reversed());
-        for (Segment next = kept.previous(); next != null; ) {
-            try {
-                Fence fence = readFence(next, top);
-                if (fence == null) {
-                    break;
-                }
-                older.add(next);
-                next = fence.previous();
-            } catch (DamagedObjectException needless) {
-                older.add(next);
-                next = null;
-            }
-        }
-        if (sweeps) {
-            store.listAfter(folder, locationOf(kept.segment().folder() + "~"), NAMES_TO_SWEEP).stream()
-                    .flatMap(found -> parse(found.location()).stream())
-                    .filter(name -> name.slot() > 0)
-                    .forEach(name -> older.add(name.segment()));
-        }
-        return older;
-    }
-
-    private void erase(Segment segment) {
-        store.delete(store.list(locationOf(segment.folder()), Integer.MAX_VALUE).stream()
-                .map(ObjectInfo::location)
-                .filter(location -> slotAt(location).isPresent())
-                .toList());
-        segment.fence().both().forEach(name -> put(name, Fence.blank()));
+    /** Whether a segment before the chain still has its key. A deposed sequencer may have put a slot there, or may yet. */
+    public boolean hasKeysBefore(Chain chain) {
+        return chain.oldest().filter(new TermTrim(this, store)::findsKeysBefore).isPresent();
     }
 
     /** A listing of the right bucket, which shows where the log ends. */
@@ -152,9 +110,7 @@ public final class TermLog {
     Top list(int firstLimit) {
         boolean hasBallots = lastTop instanceof Top last && last.isChangingHands();
         for (int limit = hasBallots ? Math.max(firstLimit, NAMES_WITH_BALLOTS) : firstLimit; ; limit *= 4) {
-            List<String> names = store.list(folder, limit).stream()
-                    .map(found -> found.location().substring(folder.length()))
-                    .toList();
+            List<String> names = namesIn("", limit);
             Top top = Top.of(names, names.size() < limit);
             if (top.showsEnd()) {
                 lastTop = top.hasOrigin() ? top : null;
@@ -178,16 +134,17 @@ public final class TermLog {
         return new Chain(this, newestFirst, top.end());
     }
 
-    /** The segment that has the last slot of a listing. */
+    /** The segment that has the last slot, which this server may know though the listing lacks it. */
     @Nullable
-    Segment holderOfEnd(Top top) {
-        if (top.last() == null || top.endsWithASlot()) {
+    Segment holderOf(long lastSlot, Top top) {
+        if (top.last() == null || top.last().firstSlot() <= lastSlot) {
             return top.last();
         }
         return fenceOf(top.last(), top) instanceof Fence empty ? empty.previous() : null;
     }
 
-    private @Nullable Fence fenceOf(Segment segment, Top top) {
+    @Nullable
+    Fence fenceOf(Segment segment, Top top) {
         synchronized (fences) {
             if (fences.get(segment) instanceof Fence known) {
                 return known;
@@ -207,42 +164,74 @@ public final class TermLog {
     }
 
     /** Null if it has been trimmed. A name that a stalled put has locked is not listed, and would hold up a read of it. */
-    private @Nullable Fence readFence(Segment segment, Top top) {
+    @Nullable
+    Fence readFence(Segment segment, Top top) {
         Pair names = segment.fence();
         boolean onlySecond = top.names().contains(names.second()) && !top.shows(names);
         List<String> inOrder = onlySecond ? names.both().reversed() : names.both();
         BiFunction<byte[], String, Optional<Fence>> decode =
                 (bytes, location) -> Optional.ofNullable(Fence.decode(segment, bytes, location));
         // It is trimmed only if neither name has the key.
-        return read(inOrder, decode).or(() -> read(inOrder.reversed(), decode)).orElse(null);
+        return read(inOrder.getFirst(), () -> inOrder.subList(1, 2), decode)
+                .or(() -> read(inOrder.getLast(), () -> inOrder.subList(0, 1), decode))
+                .orElse(null);
     }
 
-    /** From the first of two names that is sound. */
-    <T> T read(List<String> names, BiFunction<byte[], String, T> decode) {
+    /** The batch. Only a slot's first name is never locked, so the others are read only once they are listed. */
+    byte[] readSlot(Fence fence, long slot) {
+        String first = fence.segment().slot(slot).first();
+        return read(
+                first,
+                () -> copiesOf(fence.segment(), slot).stream()
+                        .filter(name -> !name.equals(first))
+                        .toList(),
+                (bytes, location) -> fence.decrypt(slot, bytes, location));
+    }
+
+    List<String> copiesOf(Segment segment, long slot) {
+        return segment.copiesAmong(namesIn(segment.folderOf(slot), Integer.MAX_VALUE), slot);
+    }
+
+    List<String> namesIn(String subfolder, int limit) {
+        return store.list(locationOf(subfolder), limit).stream()
+                .map(this::nameOf)
+                .toList();
+    }
+
+    /** From the first name that is sound. */
+    private <T> T read(String first, Supplier<List<String>> others, BiFunction<byte[], String, T> decode) {
         Function<String, T> read = name -> decode.apply(store.get(locationOf(name)), locationOf(name));
         try {
-            return read.apply(names.getFirst());
-        } catch (DamagedObjectException first) {
-            try {
-                return read.apply(names.getLast());
-            } catch (MissingObjectException second) {
-                throw first;
+            return read.apply(first);
+        } catch (DamagedObjectException ofTheFirst) {
+            DamagedObjectException failure = ofTheFirst;
+            for (String other : others.get()) {
+                try {
+                    return read.apply(other);
+                } catch (DamagedObjectException next) {
+                    failure = next instanceof MissingObjectException ? failure : next;
+                }
             }
+            throw failure;
         }
     }
 
-    /** With no condition, since MinIO locks the name of a conditional put that stalls. */
-    void put(String name, byte[] bytes) {
-        store.put(locationOf(name), bytes);
+    /** With no condition, since MinIO locks the name of a conditional put that stalls. The store sends it only once. */
+    void putFirstCopy(Segment segment, long slot, byte[] bytes) {
+        store.put(locationOf(segment.slot(slot).first()), bytes);
     }
 
-    /** For a fence: a copy of this request that lands after the trim must not bring the key back. */
+    /** Whoever repeats this request, it writes nothing twice, and brings no key back after a trim. */
     void putOnce(String name, byte[] bytes) {
         store.putIfAbsent(locationOf(name), bytes);
     }
 
-    void withdraw(Pair slot) {
-        store.delete(slot.both().stream().map(this::locationOf).toList());
+    void withdraw(Segment segment, long slot) {
+        store.delete(copiesOf(segment, slot).stream().map(this::locationOf).toList());
+    }
+
+    String nameOf(ObjectInfo found) {
+        return found.location().substring(folder.length());
     }
 
     String locationOf(String name) {

@@ -204,7 +204,7 @@ public final class TermReader implements SlotReader {
                 }
                 trouble = checkpoint == null && complete ? failure : null;
                 reached = Objects.requireNonNullElse(checkpoint, reached);
-            } else if (again.confirms(seen) || end <= Math.max(reached.slot(), floor)) {
+            } else if (again.confirms(seen) || (complete && end <= Math.max(reached.slot(), floor))) {
                 awaitAnnounced.run();
                 reached = found;
                 if (complete && end < floor && checkpointAfter(reached) instanceof Head pastTheLoss) {
@@ -250,7 +250,7 @@ public final class TermReader implements SlotReader {
     public void sealAfter(Head head) {
         top();
         Top top = awaitSuccessor();
-        if (top.end() == head.slot() && !(top.isClosed() && top.confirms(top))) {
+        if (top.end() == head.slot() && top.last() != null && !top.isClosed()) {
             seal(top, head);
             awaitSuccessor();
         }

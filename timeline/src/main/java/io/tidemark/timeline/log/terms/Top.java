@@ -6,7 +6,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One listing of a log's newest names. It shows what was there throughout, and any part of what came or went meanwhile.
+ * One listing of a log's newest names. It shows what was there throughout, and any part of what came, went or was written
+ * again meanwhile.
  *
  * @param newest null before the first term
  * @param last the newest segment that is no ballot, which says where the log ends
@@ -36,6 +37,9 @@ record Top(
             if (name.slot() > 0) {
                 return new Top(names, newest, last, name.slot(), true);
             }
+            if (name.isMark()) {
+                return new Top(names, newest, last, name.segment().firstSlot() - 1, true);
+            }
         }
         return new Top(names, newest, last, last == null ? 0 : last.firstSlot() - 1, whole);
     }
@@ -49,6 +53,15 @@ record Top(
         return names.containsAll(pair.both());
     }
 
+    /** How many of the last slot's copies it shows. */
+    long copiesOfEnd() {
+        return last == null || !endsWithASlot() ? 0 : copiesOf(last, end).size();
+    }
+
+    List<String> copiesOf(Segment segment, long slot) {
+        return segment.copiesAmong(names, slot);
+    }
+
     boolean hasTermAfter(Term term) {
         return newest != null && newest.term().isLaterThan(term);
     }
@@ -57,9 +70,9 @@ record Top(
         return last != null && end >= last.firstSlot();
     }
 
-    /** A slot can follow only in a new segment, whose fence is never deleted. */
+    /** A slot can follow only in a later term, whose ballot is never deleted or written again. */
     boolean isClosed() {
-        return last == null || last.kind() == Kind.SEAL;
+        return last != null && last.kind() == Kind.SEAL && confirms(this);
     }
 
     /** Whether a successor is on its way to its first slot, or was lost on it. */
