@@ -32,3 +32,5 @@ Those have no key, so one could still land after a purge that had said that noth
 So a late put can still land, and the next trim deletes it, but no purge calls itself complete before then. `LateSlots` waits an hour from the rise to level 6, by the wall clock, since objects have no times here. We first listed that as an assumption. It is none of the fault model, since it only bounds one hour of one upgrade, so it stands with the upgrade. A store that takes older requests keeps the fault until its next trim. For the release it went back among the assumptions, since a promise does rest on it, and a reader looks for such things there.
 A sequencer that was frozen for that whole hour can sign its put afterwards. It is then in the position of any frozen writer that uploads an erased row late, and `unerased` names what it wrote.
 The test is `EarlierDataTest.aPurgeNamesTheLog…`.
+
+**Since then.** The hour goes by the store's clock, and [the refusal is checked](../decisions/late-puts-that-have-no-key.md#puts-from-before-level-7).

@@ -33,7 +33,7 @@ def last_slot(store: Path, table_id: str) -> int:
 
 
 def give_up_after(store: Path, table_id: str, number: int) -> None:
-    """As the runbook says: the later slots go, and the folders that begin after the next."""
+    """As `tidemark restored --cut-log` does: the later slots go, and the folders that begin after the next."""
     if later := slots_after(store, table_id, number):
         lose(store, table_id, later)
     for folder in list((store / "log" / table_id / "terms").glob("*/*/*/*-*-*")):

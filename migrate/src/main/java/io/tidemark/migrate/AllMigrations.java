@@ -42,7 +42,10 @@ public final class AllMigrations implements Migrations {
             StrayReceipts.moveToMainStore(term);
             new OldTimeUnits(term.node()).noteIfSound(term);
             new ForgottenOriginals(term.node(), term.state()).list(leadership.imports());
-            LateSlots.noteTheEnd(term);
+            LateSlots.noteTheEndOfNumbers(term);
+        }
+        if (level == LateSlots.KEYED_LEVEL) {
+            new LateSlots(leadership.term().node(), leadership.term().state()).noteTheEnd();
         }
     }
 

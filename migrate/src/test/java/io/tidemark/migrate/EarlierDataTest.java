@@ -36,8 +36,10 @@ import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,7 +54,19 @@ class EarlierDataTest {
     private final Map<String, Server> reachable = new ConcurrentHashMap<>();
     private final Set<String> inADataStore = ConcurrentHashMap.newKeySet();
     private volatile boolean logsAreOnS3;
+    private volatile Instant oldestSignatureTaken = Instant.MIN;
     private final ObjectStore store = new ForwardingStore(new MemoryStore()) {
+        /** Its clock is decades behind the servers'. */
+        @Override
+        public Optional<Instant> modifiedAt(String location) {
+            return stat(location).filter(_ -> logsAreOnS3).map(_ -> Instant.EPOCH);
+        }
+
+        @Override
+        public boolean refusesRequestsFrom(Instant signed, String location) {
+            return signed.isBefore(oldestSignatureTaken);
+        }
+
         @Override
         public String uriOf(String location) {
             return logsAreOnS3 && !Locations.isUri(location) ? "s3://bucket/" + location : super.uriOf(location);
@@ -136,20 +150,30 @@ class EarlierDataTest {
     }
 
     @Test
-    void aPurgeNamesTheLogUntilS3WouldRefuseALatePutOfTheNumberedOne() {
+    void aPurgeNamesTheLogUntilTheStoreRefusesALatePutThatHasNoKey() {
         logsAreOnS3 = true;
         try (RunningServer now = current(FeatureLevel.LEAST)) {
             create(now, "earlier", List.of());
             assertThat(unerased(now, "earlier")).singleElement().asString().contains("/log/", "upgrade every node");
+            now.agreedLevel = 6;
+            create(now, "at-six", List.of());
+            assertThat(unerased(now, "at-six")).singleElement().asString().contains("/log/", "upgrade every node");
 
             now.agreedLevel = FeatureLevel.NEWEST;
-            TableState raised = awaitNewestLevel(now, "earlier");
+            awaitNewestLevel(now, "earlier");
+            record(now, "at-six", new TableAltered(null, Map.of("wakes", "it"), List.of()));
+            TableState cleared = awaitNewestLevel(now, "at-six");
             create(now, "later", List.of());
+            oldestSignatureTaken = Instant.EPOCH.plusSeconds(60);
             assertThat(unerased(now, "earlier")).singleElement().asString().contains("/log/", "purge again after");
             assertThat(unerased(now, "later")).isEmpty();
 
-            long anHourEarlier = HeaderNote.NUMBERED_UNTIL.in(raised.header()).orElseThrow() - 3_600_000;
-            record(now, "earlier", TableAltered.noting(HeaderNote.NUMBERED_UNTIL, anHourEarlier));
+            String note = "log/" + cleared.id() + "/unkeyed";
+            assertThat(unerased(now, "at-six")).singleElement().asString().contains("delete s3://bucket/" + note);
+            store.delete(List.of(note));
+            assertThat(unerased(now, "at-six")).isEmpty();
+
+            oldestSignatureTaken = Instant.EPOCH.plusSeconds(3000);
             assertThat(unerased(now, "earlier")).isEmpty();
         }
     }

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -25,6 +26,7 @@ import javax.crypto.spec.SecretKeySpec;
 record StoreAudit(TestCluster cluster, List<String> values) {
     private static final String ZSTD_MAGIC = text(HexFormat.of().parseHex("28b52ffd"));
     private static final Pattern SLOT = Pattern.compile("-slot-([0-9]+)");
+    private static final Pattern KEY = Pattern.compile(" ([0-9a-f]{64})\n");
     private static final String AVRO_MAGIC = "Obj\1";
     private static final int AVRO_MARKER_BYTES = 16;
     private static final int MOST_AVRO_HEADER_BYTES = 8;
@@ -39,7 +41,7 @@ record StoreAudit(TestCluster cluster, List<String> values) {
     private boolean holdsAValue(Path file) {
         try {
             byte[] bytes = Files.readAllBytes(file);
-            return holdsAValue(bytes) || inSlot(file, bytes);
+            return holdsAValue(bytes) || inSlot(file, bytes) || inCheckpoint(bytes);
         } catch (IOException justDeleted) {
             return false;
         }
@@ -57,18 +59,42 @@ record StoreAudit(TestCluster cluster, List<String> values) {
                         .anyMatch(fence -> holdsAValue(decrypted(bytes, Long.parseLong(slot.group(1)), fence)));
     }
 
+    /** Or in one of its parts or pages. */
+    private boolean inCheckpoint(byte[] bytes) {
+        return text(bytes).startsWith("TMEN")
+                && cluster.objects(".*/keys/.*").stream()
+                        .flatMap(keys -> KEY.matcher(text(bytesOf(keys))).results())
+                        .anyMatch(key -> holdsAValue(decrypted(
+                                Arrays.copyOfRange(bytes, Envelope.HEADER_BYTES + 16, bytes.length),
+                                HexFormat.of().parseHex(key.group(1)),
+                                Arrays.copyOfRange(bytes, Envelope.HEADER_BYTES, Envelope.HEADER_BYTES + 16))));
+    }
+
     private static byte[] decrypted(byte[] bytes, long slot, Path fence) {
+        byte[] stored = bytesOf(fence);
+        return stored.length < Envelope.HEADER_BYTES + 32
+                ? new byte[0]
+                : decrypted(
+                        Arrays.copyOfRange(bytes, Envelope.HEADER_BYTES, bytes.length),
+                        Arrays.copyOfRange(stored, Envelope.HEADER_BYTES, Envelope.HEADER_BYTES + 32),
+                        ByteBuffer.allocate(16).putLong(slot).array());
+    }
+
+    private static byte[] decrypted(byte[] bytes, byte[] key, byte[] counter) {
         try {
             Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
-            cipher.init(
-                    Cipher.DECRYPT_MODE,
-                    new SecretKeySpec(Files.readAllBytes(fence), Envelope.HEADER_BYTES, 32, "AES"),
-                    new IvParameterSpec(ByteBuffer.allocate(16).putLong(slot).array()));
-            return cipher.doFinal(bytes, Envelope.HEADER_BYTES, bytes.length - Envelope.HEADER_BYTES);
-        } catch (IllegalArgumentException | IOException noKey) {
-            return new byte[0];
+            cipher.init(Cipher.DECRYPT_MODE, new SecretKeySpec(key, "AES"), new IvParameterSpec(counter));
+            return cipher.doFinal(bytes);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
+        }
+    }
+
+    private static byte[] bytesOf(Path file) {
+        try {
+            return Files.readAllBytes(file);
+        } catch (IOException justDeleted) {
+            return new byte[0];
         }
     }
 

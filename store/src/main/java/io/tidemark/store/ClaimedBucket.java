@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ClaimedBucket extends ForwardingStore {
     /** A commit looks for the claims of its parts and its slot beside its other requests. */
     private static final Pattern GUARDED =
-            Pattern.compile("tables/[^/]+/(?!uploads/)|log/[^/]+/(checkpoints|pages|boundaries)/|catalog/");
+            Pattern.compile("tables/[^/]+/(?!uploads/)|log/[^/]+/(checkpoints|keys|pages|boundaries)/|catalog/");
 
     /** The store of the logs is asked for absent objects all the time, but these answer requests. */
     private static final Pattern DOUBTED = Pattern.compile("catalog/([^@]|@tables/|@namespaces/|@older/)");

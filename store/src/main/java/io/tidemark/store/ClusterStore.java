@@ -268,6 +268,11 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
+    public boolean refusesRequestsFrom(Instant signed, String location) {
+        return used(location).refusesRequestsFrom(signed, location);
+    }
+
+    @Override
     public Optional<ObjectInfo> stat(String location) {
         return reading(location, () -> used(location).stat(location));
     }

@@ -156,6 +156,11 @@ public interface ObjectStore extends AutoCloseable {
         return Optional.empty();
     }
 
+    /** Whether a request for this object that was signed at that time, by the store's clock, is too old for it. It tries one. */
+    default boolean refusesRequestsFrom(Instant signed, String location) {
+        return false;
+    }
+
     /** Absent objects are ignored. */
     void delete(List<String> locations);
 

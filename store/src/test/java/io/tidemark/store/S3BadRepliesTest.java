@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -128,6 +129,17 @@ class S3BadRepliesTest {
         play(new Reply(500, null, 0, ""), EMPTY);
         assertFails(ErrorCode.UNAVAILABLE, "500", () -> store.put("log/t/terms/1/98-slot-1.a", new byte[1]));
         assertThat(requests).hasSize(1);
+
+        play(new Reply(500, null, 0, ""), EMPTY);
+        store.put("key", new byte[1]);
+        assertThat(requests).hasSize(2);
+    }
+
+    @Test
+    void aStoreThatTakesAnOldRequestIsFoundOut() {
+        play(WHOLE);
+        assertThat(store.refusesRequestsFrom(Instant.EPOCH, "key")).isFalse();
+        assertThat(lastRequest.getFirst("X-Amz-Date")).isEqualTo("19700101T000000Z");
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -193,6 +194,20 @@ class S3StoreTest extends StoreContract {
             assertThat(s3.listObjectVersions(list -> list.bucket("versioned")).versions())
                     .hasSize(1);
             assertThat(bucket.get("log/t/slots/1")).isEqualTo(stub);
+        }
+    }
+
+    @Test
+    void tellsWhetherARequestIsTooOld() {
+        try (ObjectStore store = Stores.openPlain(at("contract/" + UUID.randomUUID()))) {
+            store.put("note", new byte[1]);
+            Instant now = store.modifiedAt("note").orElseThrow();
+
+            assertThat(store.refusesRequestsFrom(now.minusSeconds(3600), "note"))
+                    .isTrue();
+            assertThat(store.refusesRequestsFrom(now.minusSeconds(60), "note")).isFalse();
+            assertThat(store.refusesRequestsFrom(now.plusSeconds(3600), "note")).isFalse();
+            assertThat(store.get("note")).hasSize(1);
         }
     }
 

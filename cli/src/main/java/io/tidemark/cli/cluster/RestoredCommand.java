@@ -8,8 +8,11 @@ import io.tidemark.store.Eras;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.StoreConfig;
 import io.tidemark.store.Stores;
+import io.tidemark.timeline.log.LogCut;
 import io.tidemark.timeline.log.Witness;
+import io.tidemark.timeline.state.TableState;
 import java.net.URI;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -37,6 +40,30 @@ public final class RestoredCommand implements Runnable {
                     "The original main store is lost: give its log, data and upload stores to this copy. Never for a trial.")
     private boolean takeStores;
 
+    @Option(
+            names = "--cut-log",
+            paramLabel = "TABLE_ID",
+            description = "Give up this table's commits from its first lost slot or fence on. Can be repeated.")
+    private List<String> tablesToCut = List.of();
+
+    /** Checks every log before it changes anything, and begins the era first, so that no instant that is given up is used again. */
+    private Era beginAndCut(URI main, Eras eras, SystemScheduler scheduler) {
+        try (ObjectStore all = Stores.openToRetire(main)) {
+            List<LogCut> cuts = tablesToCut.stream()
+                    .map(id -> LogCut.plan(all, id, scheduler))
+                    .toList();
+            Era era = eras.begin();
+            for (LogCut cut : cuts) {
+                cut.apply();
+                TableState kept = cut.end().state();
+                spec.commandLine()
+                        .getOut()
+                        .println("Table " + kept.name() + " keeps all up to instant " + kept.instant() + ".");
+            }
+            return era;
+        }
+    }
+
     @Override
     public void run() {
         URI main = StoreConfig.address(address);
@@ -47,7 +74,8 @@ public final class RestoredCommand implements Runnable {
                 Stores.takeFurtherStores(main, scheduler)
                         .forEach(taken -> spec.commandLine().getOut().println("Took " + taken + "."));
             }
-            Era era = new Eras(store, scheduler).begin();
+            Eras eras = new Eras(store, scheduler);
+            Era era = tablesToCut.isEmpty() ? eras.begin() : beginAndCut(main, eras, scheduler);
             try (ObjectStore logs = Stores.openLogsOf(main, store)) {
                 Witness.beginWhereMissing(store, logs, scheduler);
             } catch (TidemarkException e) {

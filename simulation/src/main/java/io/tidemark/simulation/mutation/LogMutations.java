@@ -143,6 +143,18 @@ final class LogMutations {
                             new Edit("TermTrim", "erase(older, kept.segment());", ""))
                     .shownBy("TermsTest#aSweepDestroys*"),
             new Mutation(
+                            "checkpoint-key-destroyed",
+                            "A trim destroys the keys of earlier checkpoints",
+                            "Delete only the checkpoints",
+                            new Edit("CheckpointStore", "keys.destroyBefore(checkpointSlot);", ""))
+                    .shownBy("TermsTest#aCheckpointThatLands*"),
+            new Mutation(
+                            "checkpoint-newest",
+                            "A checkpoint's writer looks for a later one once its key is stored",
+                            "Write it anyway",
+                            new Edit("CheckpointStore", "latestSlot() > head.slot()", "false"))
+                    .shownBy("TermsTest#aCheckpointThatLands*"),
+            new Mutation(
                             "key-put-once",
                             "A fence is put only if it is absent",
                             "Put it as a slot is",

@@ -67,7 +67,7 @@ final class PageMutations {
                     "page-twin",
                     "A page's twin stands in for it",
                     "Read only the page",
-                    new Edit("PageStore", "read(name + TWIN)", "read(name)")));
+                    new Edit("PageStore", "read(first + TWIN, keys)", "read(first, keys)")));
 
     private PageMutations() {}
 }

@@ -30,6 +30,7 @@ import io.tidemark.timeline.log.Vouch;
 import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -352,6 +353,30 @@ class TermsTest {
                     .filteredOn(found -> found.size() > Envelope.OVERHEAD_BYTES)
                     .hasSize(2);
             assertThat(names(".*swept")).hasSize(1);
+        });
+    }
+
+    /** Its writer is held before one of its puts, until a successor has trimmed the log. */
+    @ParameterizedTest
+    @ValueSource(strings = {"keys/", "checkpoints/"})
+    void aCheckpointThatLandsAfterATrimCannotBeRead(String held) {
+        tell(first -> {
+            first.record("erased");
+            Head cut = first.sequencer().cut();
+            TableLog log = new TableLog(objects, "t");
+            first.before("put log/t/" + held + ".*", () -> {
+                Server second = new Server().lead();
+                second.trim();
+                assertThat(log.holdsOnly(_ -> true, 9)).isTrue();
+            });
+
+            assertThatThrownBy(() -> {
+                        first.timeline.log().writeCheckpoint(cut);
+                        log.checkpoints().read(cut.slot(), TableState.UNBORN, scheduler);
+                    })
+                    .hasMessageMatching(".*(/keys/.*missing|there is a later checkpoint).*");
+            assertThat(names(".*/checkpoints/.*")).hasSize(held.equals("keys/") ? 1 : 2);
+            assertThat(new Server().read()).containsOnly("erased");
         });
     }
 

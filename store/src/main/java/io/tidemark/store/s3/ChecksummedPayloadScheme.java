@@ -1,5 +1,6 @@
 package io.tidemark.store.s3;
 
+import java.time.Clock;
 import java.util.concurrent.CompletableFuture;
 import software.amazon.awssdk.http.auth.aws.scheme.AwsV4AuthScheme;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
@@ -16,6 +17,9 @@ import software.amazon.awssdk.identity.spi.IdentityProviders;
  * the SDK would copy every byte into chunks and hash it with SHA-256, and the store would hash it again.
  */
 final class ChecksummedPayloadScheme implements AwsV4AuthScheme, AwsV4HttpSigner {
+    /** Gives the time of a thread's signatures, in place of the SDK's. A request's own scheme would outlast that request. */
+    static final ThreadLocal<Clock> SIGNED_BY = new ThreadLocal<>();
+
     private final AwsV4AuthScheme standard = AwsV4AuthScheme.create();
 
     @Override
@@ -35,6 +39,15 @@ final class ChecksummedPayloadScheme implements AwsV4AuthScheme, AwsV4HttpSigner
 
     @Override
     public SignedRequest sign(SignRequest<? extends AwsCredentialsIdentity> request) {
+        return signWithChecksum(
+                SIGNED_BY.get() != null
+                        ? request.toBuilder()
+                                .putProperty(SIGNING_CLOCK, SIGNED_BY.get())
+                                .build()
+                        : request);
+    }
+
+    private SignedRequest signWithChecksum(SignRequest<? extends AwsCredentialsIdentity> request) {
         if (request.request().firstMatchingHeader("x-amz-checksum-crc32c").isEmpty()) {
             return standard.signer().sign(request);
         }

@@ -4,17 +4,12 @@ import io.tidemark.core.Envelope;
 import java.io.ByteArrayInputStream;
 import java.nio.ByteBuffer;
 import java.util.Base64;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.core.SdkPlugin;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 
 /** The first bytes of an array as a request body, without the copy that the SDK's own factories make. */
 record Payload(byte[] bytes, int length) {
-    private static final SdkPlugin ONE_TRY =
-            client -> client.overrideConfiguration(calls -> calls.retryStrategy(AwsRetryStrategy.doNotRetry()));
-
     RequestBody body() {
         return RequestBody.fromContentProvider(
                 () -> new ByteArrayInputStream(bytes, 0, length), length, "application/octet-stream");
@@ -35,7 +30,7 @@ record Payload(byte[] bytes, int length) {
     void putOnceAt(S3Client client, S3Address object) {
         client.putObject(
                 requestFor(object)
-                        .overrideConfiguration(call -> call.addPlugin(ONE_TRY))
+                        .overrideConfiguration(call -> call.addPlugin(S3Clients.ONE_TRY))
                         .build(),
                 body());
     }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.SdkPlugin;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
@@ -29,6 +30,10 @@ import software.amazon.awssdk.utils.AttributeMap;
 
 /** Builds SDK clients: credentials, region, connection pool, time-outs and retries. */
 final class S3Clients {
+    /** For a request that must not be repeated. */
+    static final SdkPlugin ONE_TRY =
+            client -> client.overrideConfiguration(calls -> calls.retryStrategy(AwsRetryStrategy.doNotRetry()));
+
     private static final int MAX_CONNECTIONS = 1024;
     private static final int MAX_ATTEMPTS = 6;
     private static final int CONDITIONAL_REQUEST_CONFLICT = 409;

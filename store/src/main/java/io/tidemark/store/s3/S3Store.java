@@ -176,6 +176,11 @@ public final class S3Store implements ObjectStore {
     }
 
     @Override
+    public boolean refusesRequestsFrom(Instant signed, String location) {
+        return new OldSignatures(client).areRefused(signed, own(location));
+    }
+
+    @Override
     public Optional<ObjectInfo> stat(String location) {
         S3Address object = readable(location);
         return object.equals(object.asFolder()) ? Optional.empty() : reads.stat(object, location);

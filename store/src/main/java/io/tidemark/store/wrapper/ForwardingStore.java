@@ -128,6 +128,11 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
+    public boolean refusesRequestsFrom(Instant signed, String location) {
+        return around(RequestKind.STAT, () -> holder(location).refusesRequestsFrom(signed, location), refuses -> 0);
+    }
+
+    @Override
     public Optional<ObjectInfo> stat(String location) {
         return around(RequestKind.STAT, () -> holder(location).stat(location), info -> 0);
     }

@@ -38,6 +38,10 @@ public final class Catalog {
         this.store = store;
     }
 
+    static boolean isAnId(String text) {
+        return TABLE_ID.matcher(text).matches();
+    }
+
     /** Every name that a table has or had. */
     public List<String> names() {
         return store.list(FOLDER, Integer.MAX_VALUE).stream()

@@ -3,6 +3,7 @@ package io.tidemark.timeline.log;
 import static io.tidemark.timeline.log.LogNames.countdown;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
@@ -11,6 +12,9 @@ import io.tidemark.timeline.state.PackedFiles;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -21,6 +25,7 @@ import java.util.stream.Stream;
  * <pre>
  * log/TABLE/checkpoints/~N            the head after slot N
  * log/TABLE/checkpoints/part-NAME-~N  a part of it, if it is large
+ * log/TABLE/keys/~N                   its {@linkplain CheckpointKeys keys}
  * log/TABLE/pages/NAME                a page that checkpoints share
  * </pre>
  */
@@ -31,23 +36,38 @@ public final class CheckpointStore {
     private final ObjectStore store;
     private final String checkpoints;
     private final PageStore pages;
+    private final CheckpointKeys keys;
     private final Consumer<TableState> checkReadable;
 
     CheckpointStore(ObjectStore store, String logFolder, Consumer<TableState> checkReadable) {
         this.store = store;
         this.checkpoints = logFolder + "checkpoints/";
         this.pages = new PageStore(store, logFolder + "pages/");
+        this.keys = new CheckpointKeys(store, logFolder + "keys/");
         this.checkReadable = checkReadable;
     }
 
     /** The object that names the parts and pages comes last, so a checkpoint that is listed is whole. */
-    Checkpoint write(Head head, int sliceEntries, Consumer<List<Runnable>> runAll) {
-        Head rest = pages.write(head, Math.min(sliceEntries, PackedFiles.MOST_FILES), runAll);
+    Checkpoint write(Head head, boolean encrypted, int sliceEntries, Consumer<List<Runnable>> runAll) {
+        Map<String, String> ofPages = encrypted ? pages.keysOf(head.state()) : Map.of();
+        ObjectStore target = encrypted ? withStoredKey(head, ofPages) : store;
+        Head rest = pages.write(head, ofPages, Math.min(sliceEntries, PackedFiles.MOST_FILES), runAll);
         AtomicLong partBytes = new AtomicLong();
-        byte[] bytes = new CheckpointForm(sliceEntries).encode(rest, partsOf(head.slot()), partBytes::addAndGet);
-        CheckpointParts.putWhole(store, checkpoint(head.slot()), bytes);
+        byte[] bytes =
+                new CheckpointForm(sliceEntries).encode(rest, partsOf(head.slot(), target), partBytes::addAndGet);
+        CheckpointParts.putWhole(target, checkpoint(head.slot()), bytes);
         pages.noteCheckpoint(head);
         return new Checkpoint(head.slot(), bytes.length + partBytes.get());
+    }
+
+    private ObjectStore withStoredKey(Head head, Map<String, String> ofPages) {
+        String key = keys.write(head, ofPages, () -> {
+            if (latestSlot() > head.slot()) {
+                throw ErrorCode.UNAVAILABLE.error(
+                        "Cannot write " + checkpoint(head.slot()) + ": there is a later checkpoint");
+            }
+        });
+        return new EncryptedStore(store, () -> key);
     }
 
     /** The newest checkpoint, or zeros. */
@@ -93,7 +113,17 @@ public final class CheckpointStore {
 
     /** @param earlier the pages that it has are not read again */
     public Head read(long slot, TableState earlier, Scheduler scheduler) {
-        Head head = CheckpointForm.decode(store.get(checkpoint(slot)), checkpoint(slot), partsOf(slot), scheduler);
+        Map<String, String> itsKeys = new ConcurrentHashMap<>();
+        ObjectStore source = new EncryptedStore(store, () -> {
+            if (!itsKeys.containsKey(CheckpointKeys.OWN)) {
+                itsKeys.putAll(keys.read(slot));
+            }
+            return Objects.requireNonNull(itsKeys.get(CheckpointKeys.OWN));
+        });
+        byte[] bytes = source.get(checkpoint(slot));
+        // The pages of a plain checkpoint are plain, whatever its parts are.
+        Map<String, String> ofPages = Map.copyOf(itsKeys);
+        Head head = CheckpointForm.decode(bytes, checkpoint(slot), partsOf(slot, source), scheduler);
         TableLog.requireSense(checkpoint(slot), () -> {
             if (head.slot() != slot) {
                 throw new DamagedObjectException(checkpoint(slot), "it holds slot " + head.slot());
@@ -101,7 +131,7 @@ public final class CheckpointStore {
             checkReadable.accept(head.state());
             return CheckpointPages.Needs.of(head.state());
         });
-        Head whole = pages.read(head, earlier, scheduler);
+        Head whole = pages.read(head, ofPages, earlier, scheduler);
         return TableLog.requireSense(checkpoint(slot), () -> {
             pages.noteCheckpoint(whole);
             return whole;
@@ -109,13 +139,19 @@ public final class CheckpointStore {
     }
 
     void forgetBefore(long checkpointSlot, boolean thorough) {
+        keys.destroyBefore(checkpointSlot);
         pages.trim(checkpointSlot, thorough);
         store.delete(
                 listed().filter(location -> slotOf(location) < checkpointSlot).toList());
     }
 
     boolean isBefore(long slot, String location) {
-        return location.startsWith(checkpoints) && slotOf(location) < slot;
+        return (location.startsWith(checkpoints) || location.startsWith(keys.folder())) && slotOf(location) < slot;
+    }
+
+    /** Whether an earlier checkpoint could be read, if it is there or still on its way. */
+    boolean hasKeysBefore(long slot) {
+        return !keys.before(slot).isEmpty();
     }
 
     PageStore pages() {
@@ -130,8 +166,8 @@ public final class CheckpointStore {
         return store.list(checkpoints, Integer.MAX_VALUE).stream().map(ObjectInfo::location);
     }
 
-    private CheckpointParts partsOf(long slot) {
-        return new CheckpointParts(store, name -> checkpoints + PART + name + "-" + countdown(slot), PART_BYTES);
+    private CheckpointParts partsOf(long slot, ObjectStore through) {
+        return new CheckpointParts(through, name -> checkpoints + PART + name + "-" + countdown(slot), PART_BYTES);
     }
 
     private static long slotOf(String checkpointOrPart) {

@@ -11,7 +11,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,9 +135,8 @@ public final class LossCheck {
             throw new DamagedObjectException(
                     nextSlot,
                     "it is missing, though the log had reached slot " + promised
-                            + ". Restore it. To give up its commits, stop every node, delete the later slots and "
-                            + log.witnesses().stream().map(Witness::folder).collect(Collectors.joining(" and "))
-                            + ", and run `tidemark restored` on the store");
+                            + ". Restore it. To give up its commits, stop every node, and run `tidemark restored STORE --cut-log "
+                            + log.tableId() + "`");
         }
     }
 

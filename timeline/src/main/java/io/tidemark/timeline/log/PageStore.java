@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
@@ -25,11 +26,14 @@ import org.slf4j.LoggerFactory;
  * shares. So each is stored twice, and is written again once it is found to be lost or damaged.
  *
  * <pre>NAME, NAME.twin = an {@link Envelope} "TMPG", version 1, around: NAME 0:u8 contents</pre>
+ *
+ * A page that has one of the {@link CheckpointKeys} is encrypted, and stored as {@code NAME.keyed} and its twin.
  */
 final class PageStore {
     private static final Logger LOG = LoggerFactory.getLogger(PageStore.class);
     private static final Envelope PAGE = new Envelope("TMPG", 1);
     private static final String TWIN = ".twin";
+    private static final String KEYED = ".keyed";
     private static final int OBJECTS_PER_LISTING = 1000;
     private static final int PARALLEL_READS = 128;
 
@@ -44,6 +48,9 @@ final class PageStore {
     /** By slot, for the checkpoints that were written or read here. */
     private final ConcurrentNavigableMap<Long, CheckpointPages.Needs> needs = new ConcurrentSkipListMap<>();
 
+    /** Of the last checkpoint that was written or read here, so that no page is hashed again. */
+    private volatile Map<String, String> knownKeys = Map.of();
+
     private volatile boolean listed;
 
     PageStore(ObjectStore store, String folder) {
@@ -51,18 +58,33 @@ final class PageStore {
         this.folder = folder;
     }
 
+    /** By name, for the pages of files, whose paths may hold values. */
+    Map<String, String> keysOf(TableState state) {
+        Map<String, String> known = knownKeys;
+        Map<String, String> keys = CheckpointPages.contentsOf(state, Integer.MAX_VALUE).entrySet().stream()
+                .filter(_ -> !state.header().dropped())
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey,
+                        page -> Objects.requireNonNullElseGet(
+                                known.get(page.getKey()),
+                                () -> EncryptedStore.keyFrom(page.getValue().get()))));
+        knownKeys = keys;
+        return keys;
+    }
+
     /** Stores the pages that the store lacks, and returns what is left for the checkpoint itself. */
-    Head write(Head head, int mostFilesInline, Consumer<List<Runnable>> runAll) {
+    Head write(Head head, Map<String, String> keys, int mostFilesInline, Consumer<List<Runnable>> runAll) {
         TableState state = head.state();
 
         Map<String, Supplier<byte[]>> contents = CheckpointPages.contentsOf(state, mostFilesInline);
-        if (!contents.isEmpty() && (!listed || !isSampleSound(List.copyOf(contents.keySet()), head))) {
+        if (!contents.isEmpty() && (!listed || !isSampleSound(List.copyOf(contents.keySet()), keys, head))) {
             list();
         }
         runAll.accept(contents.entrySet().stream()
                 .filter(_ -> !state.header().dropped())
-                .filter(page -> !copiesOf(page.getKey()).allMatch(this::isStored))
-                .<Runnable>map(page -> () -> put(page.getKey(), page.getValue().get()))
+                .filter(page -> !copiesOf(page.getKey(), keys).allMatch(this::isStored))
+                .<Runnable>map(
+                        page -> () -> put(page.getKey(), keys, page.getValue().get()))
                 .toList());
         return contents.isEmpty()
                 ? head
@@ -70,12 +92,15 @@ final class PageStore {
     }
 
     /** @param earlier the pages that it has are not read again */
-    Head read(Head hollow, TableState earlier, Scheduler scheduler) {
+    Head read(Head hollow, Map<String, String> keys, TableState earlier, Scheduler scheduler) {
+        knownKeys = keys;
         return new Head(
                 hollow.slot(),
                 hollow.token(),
                 CheckpointPages.filled(
-                        hollow.state(), earlier, names -> scheduler.map(names, PARALLEL_READS, this::readEither)));
+                        hollow.state(),
+                        earlier,
+                        names -> scheduler.map(names, PARALLEL_READS, name -> readEither(name, keys))));
     }
 
     /** A trim goes through the newest checkpoint or the one before. */
@@ -131,12 +156,12 @@ final class PageStore {
     }
 
     /** Each checkpoint reads one page, so that rot is found in time, and the loss of the whole folder at once. */
-    private boolean isSampleSound(List<String> names, Head head) {
+    private boolean isSampleSound(List<String> names, Map<String, String> keys, Head head) {
         int choice = Math.floorMod(head.token().hashCode(), 2 * names.size());
-        String copy = names.get(choice / 2) + (choice % 2 == 0 ? "" : TWIN);
+        String copy = firstCopyOf(names.get(choice / 2), keys) + (choice % 2 == 0 ? "" : TWIN);
         try {
             if (isStored(copy)) {
-                read(copy);
+                read(copy, keys);
             }
             return true;
         } catch (DamagedObjectException flaw) {
@@ -148,34 +173,36 @@ final class PageStore {
         return present.contains(copy) && !damaged.contains(copy);
     }
 
-    private void put(String name, byte[] contents) {
+    private void put(String name, Map<String, String> keys, byte[] contents) {
         byte[] label = labelOf(name);
         byte[] sealed = PAGE.seal(
                 label.length + contents.length, body -> body.put(label).put(contents));
-        copiesOf(name).filter(copy -> !isStored(copy)).forEach(copy -> {
+        ObjectStore target = storeOf(name, keys);
+        copiesOf(name, keys).filter(copy -> !isStored(copy)).forEach(copy -> {
             if (damaged.contains(copy)) {
-                store.put(folder + copy, sealed);
+                target.put(folder + copy, sealed);
             }
-            CheckpointParts.putWhole(store, folder + copy, sealed);
+            CheckpointParts.putWhole(target, folder + copy, sealed);
             present.add(copy);
             damaged.remove(copy);
         });
     }
 
-    private byte[] readEither(String name) {
+    private byte[] readEither(String name, Map<String, String> keys) {
+        String first = firstCopyOf(name, keys);
         try {
-            return read(name);
+            return read(first, keys);
         } catch (DamagedObjectException flaw) {
-            byte[] contents = read(name + TWIN);
+            byte[] contents = read(first + TWIN, keys);
             LOG.warn("Its twin stands in for a page until the next checkpoint. {}", flaw.getMessage());
             return contents;
         }
     }
 
-    private byte[] read(String copy) {
+    private byte[] read(String copy, Map<String, String> keys) {
         String location = folder + copy;
         try {
-            ByteBuffer body = PAGE.open(store.get(location), location);
+            ByteBuffer body = PAGE.open(storeOf(nameOf(copy), keys).get(location), location);
             ByteBuffer label = ByteBuffer.wrap(labelOf(nameOf(copy)));
             if (body.mismatch(label) != label.remaining()) {
                 throw new DamagedObjectException(location, "it holds another page");
@@ -192,12 +219,20 @@ final class PageStore {
         }
     }
 
-    private Stream<String> copiesOf(String name) {
-        return Stream.of(name, name + TWIN);
+    private ObjectStore storeOf(String name, Map<String, String> keys) {
+        return keys.get(name) instanceof String key ? new EncryptedStore(store, () -> key) : store;
+    }
+
+    private static Stream<String> copiesOf(String name, Map<String, String> keys) {
+        return Stream.of(firstCopyOf(name, keys), firstCopyOf(name, keys) + TWIN);
+    }
+
+    private static String firstCopyOf(String name, Map<String, String> keys) {
+        return keys.containsKey(name) ? name + KEYED : name;
     }
 
     private static String nameOf(String copy) {
-        return copy.endsWith(TWIN) ? copy.substring(0, copy.length() - TWIN.length()) : copy;
+        return copy.replace(TWIN, "").replace(KEYED, "");
     }
 
     private static byte[] labelOf(String name) {

@@ -148,31 +148,34 @@ public final class TableLog {
     }
 
     public Checkpoint writeCheckpoint(Head head, int sliceEntries) {
-        return writeCheckpoint(head, sliceEntries, writes -> writes.forEach(Runnable::run));
+        return writeCheckpoint(
+                head, CheckpointKeys.areUsedBy(head), sliceEntries, writes -> writes.forEach(Runnable::run));
     }
 
     /** Writes several pages at a time. */
     public Checkpoint writeCheckpoint(Head head, int sliceEntries, Scheduler scheduler) {
-        return writeCheckpoint(
-                head,
-                sliceEntries,
-                writes -> scheduler.map(writes, PARALLEL_PAGE_WRITES, write -> {
-                    write.run();
-                    return true;
-                }));
+        return writeCheckpoint(head, CheckpointKeys.areUsedBy(head), sliceEntries, severalAtATime(scheduler));
     }
 
-    private Checkpoint writeCheckpoint(Head head, int sliceEntries, Consumer<List<Runnable>> runAll) {
+    private static Consumer<List<Runnable>> severalAtATime(Scheduler scheduler) {
+        return writes -> scheduler.map(writes, PARALLEL_PAGE_WRITES, write -> {
+            write.run();
+            return true;
+        });
+    }
+
+    private Checkpoint writeCheckpoint(
+            Head head, boolean encrypted, int sliceEntries, Consumer<List<Runnable>> runAll) {
         if (head.state().header().dropped() && head.state().files().nextId() > 0) {
             // Its checkpoint would have no files, and its rows may have to be kept.
             throw ErrorCode.NOT_FOUND.error("Table '" + head.state().name() + "' has been dropped");
         }
         checkWritable(head.state(), head);
-        return checkpoints.write(head, sliceEntries, runAll);
+        return checkpoints.write(head, encrypted, sliceEntries, runAll);
     }
 
     /**
-     * For a log in a backup, which has no slots. It then begins with this head, unless it has a later one. Returns false,
+     * For a log in a backup, which has no slots and no keys. It then begins with this head, unless it has a later one. Returns false,
      * and deletes nothing, if it has another history's head for that slot.
      */
     public boolean keepAsABackup(Head head, Scheduler scheduler) {
@@ -180,7 +183,7 @@ public final class TableLog {
             terms.putsOfOrigin().forEach(Runnable::run);
         }
         witness.note(0);
-        writeCheckpoint(head, SLICE_ENTRIES, scheduler);
+        writeCheckpoint(head, false, SLICE_ENTRIES, severalAtATime(scheduler));
         try {
             if (!checkpoints.read(head.slot(), head.state(), scheduler).token().equals(head.token())) {
                 return false;
@@ -271,6 +274,7 @@ public final class TableLog {
                 && unbroken
                 && !terms.hasKeysBefore(chain)
                 && checkpointed.getMin() >= firstSlot - 1
+                && !checkpoints.hasKeysBefore(firstSlot - 1)
                 && kept.stream()
                         .allMatch(slot -> read(chain, slot)
                                 .map(bytes -> decode(bytes, describe(slot)).changes().stream()
@@ -281,6 +285,10 @@ public final class TableLog {
     /** Empty if the slot has been trimmed. */
     Optional<byte[]> read(Chain chain, long slot) {
         return chain.start() <= slot && slot <= chain.end() ? chain.find(slot) : numbered.read(slot);
+    }
+
+    String tableId() {
+        return tableId;
     }
 
     public TermLog terms() {
@@ -345,7 +353,7 @@ public final class TableLog {
     }
 
     /** Applies the slot after a head. */
-    Head replay(Head head, byte[] bytes, String location) {
+    public Head replay(Head head, byte[] bytes, String location) {
         Batch batch = decode(bytes, location);
         return requireSense(location, () -> apply(head, batch, location));
     }

@@ -102,6 +102,17 @@ public final class Witness {
                 .toList());
     }
 
+    /** For a log that has been cut after this slot. */
+    void setBackTo(long number) {
+        note(number);
+        store.delete(store.list(folder, Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .filter(entry ->
+                        (entry.startsWith(folder + COPIES) ? LogNames.number(entry) : LogNames.countedDown(entry))
+                                > number)
+                .toList());
+    }
+
     /** The highest first. Copies are listed after all of them. */
     private Stream<String> entries(int limit) {
         return store.list(folder, limit).stream()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Envelope;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
@@ -11,10 +12,12 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.LargeTables;
 import io.tidemark.timeline.change.FilesPacked;
 import io.tidemark.timeline.change.IndexDropped;
+import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.change.TableDropped;
 import io.tidemark.timeline.state.TableState;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
@@ -124,6 +127,37 @@ class CheckpointPagesTest {
         write(log, 2, table);
 
         assertSame(read(2), table);
+    }
+
+    @Test
+    void fromLevelSevenNoPageOfFilesIsPlainAndATrimDestroysTheKeyOfOneThatHasLeft() {
+        TableState raised = LargeTables.apply(table, new LevelRaised(7));
+        TableState later = withoutFirstFile(raised);
+        write(log, 1, raised);
+        List<String> before = keys();
+        assertThat(pages())
+                .filteredOn(page -> page.contains("files-"))
+                .isNotEmpty()
+                .allMatch(page -> new Envelope("TMEN", 1).begins(objects.get(page)));
+        requests.set(0);
+
+        write(log, 2, later);
+
+        assertThat(requests)
+                .as("a put and a look for the keys, and a listing, more")
+                .hasValue(10);
+        assertSame(read(1), raised);
+        log.trimThrough(2);
+        assertSame(read(2), later);
+        assertThat(before.stream().filter(key -> !keys().contains(key)).map(key -> key.split("[- ]")[0]))
+                .containsExactly("checkpoint", "files");
+    }
+
+    private List<String> keys() {
+        return objects.list("log/t/keys/", 9).stream()
+                .map(found -> new Envelope("TMKY", 1).open(objects.get(found.location()), found.location()))
+                .flatMap(body -> StandardCharsets.UTF_8.decode(body).toString().lines())
+                .toList();
     }
 
     private static TableState withoutFirstFile(TableState state) {

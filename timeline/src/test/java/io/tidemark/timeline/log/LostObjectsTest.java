@@ -98,9 +98,9 @@ class LostObjectsTest {
     void anOperatorCanGiveUpTheLostSlots() {
         record(lead(store), "a");
         store.delete(List.of(slot(3)));
-        assertThatThrownBy(follower(store)::fresh).hasMessageContaining(WITNESS);
+        assertThatThrownBy(follower(store)::fresh).hasMessageContaining("--cut-log t1");
 
-        lose(WITNESS);
+        LogCut.plan(store, "t1", scheduler).apply();
 
         assertThat(record(lead(store), "b")).isEqualTo(4);
     }

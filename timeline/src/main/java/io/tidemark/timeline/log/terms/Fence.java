@@ -3,11 +3,9 @@ package io.tidemark.timeline.log.terms;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.Scheduler;
+import io.tidemark.timeline.log.Aes;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
-import javax.crypto.Cipher;
-import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
@@ -77,17 +75,7 @@ record Fence(Segment segment, SecretKeySpec key, @Nullable Segment previous) {
     }
 
     private byte[] toggle(long slot, ByteBuffer input) {
-        try {
-            Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
-            cipher.init(
-                    Cipher.ENCRYPT_MODE,
-                    key,
-                    new IvParameterSpec(ByteBuffer.allocate(16).putLong(slot).array()));
-            ByteBuffer output = ByteBuffer.allocate(input.remaining());
-            cipher.doFinal(input, output);
-            return output.array();
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("Every Java runtime has AES", e);
-        }
+        return Aes.toggle(
+                key, ByteBuffer.allocate(Aes.COUNTER_BYTES).putLong(slot).array(), input);
     }
 }

@@ -238,7 +238,7 @@ public final class TermLog {
         return folder + name;
     }
 
-    private Optional<Segment.Name> parse(String location) {
+    Optional<Segment.Name> parse(String location) {
         return contains(location) ? Segment.parse(location.substring(folder.length())) : Optional.empty();
     }
 }
