@@ -90,7 +90,9 @@ class Cluster:
         return self.servers + self.workers
 
     @contextlib.asynccontextmanager
-    async def running(self, store: str, servers: int, workers: int, several_stores: bool, drives: int) -> AsyncIterator[None]:
+    async def running(
+        self, store: str, servers: int, workers: int, several_stores: bool, drives: int
+    ) -> AsyncIterator[None]:
         Path(self.lake).mkdir(parents=True)
         self.source.mkdir()
         lines = [f"{key}={value}\n" for key, value in catalog_properties(self.source).items()]
@@ -99,7 +101,8 @@ class Cluster:
             secret = secrets.token_hex(16)
             if store == "s3":
                 self._minio_port = next(self._ports)
-                self.client_environment = self._cleanup.enter_context(minio(self._folder, self._minio_port, secret, drives=drives))
+                server = minio(self._folder, self._minio_port, secret, drives=drives)
+                self.client_environment = self._cleanup.enter_context(server)
                 self._environment |= self.client_environment
                 self.lake = f"s3://{BUCKET}/lake"
             elif self.network:
