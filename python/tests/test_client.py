@@ -1,4 +1,5 @@
 import json
+import multiprocessing
 import os
 import signal
 import subprocess
@@ -73,9 +74,7 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(table.write(rows, request_id="first"), first)
         self.assertEqual(table.info()["latest_by"], "at")
         index.wait()
-        self.assertEqual(
-            index.lookup(one_of(["a", "b"])).rows, [{"id": "a", "at": 6, "status": "out", "depot": "LHR"}]
-        )
+        self.assertEqual(index.lookup(one_of(["a", "b"])).rows, [{"id": "a", "at": 6, "status": "out", "depot": "LHR"}])
 
     def connect(self, **options):
         return self.enterContext(Client([server["url"] for server in servers], **{"token": TOKEN} | options))
@@ -181,6 +180,42 @@ class ClientTest(unittest.TestCase):
         with ThreadPoolExecutor(8) as pool:
             found = list(pool.map(lambda n: ids(index.batches(equals(n))), range(200)))
         self.assertEqual(found, [[n] for n in range(200)])
+
+    def test_forked_processes_share_a_client_and_an_open_stream(self):
+        index = self.numbers(3000, width=1000)
+        reader = index.batches(between())
+        self.table.info()
+
+        def work(first):
+            for number in range(first, first + 10):
+                self.table.write({"id": [-number], "text": ["forked"]})
+                self.assertEqual(ids(index.batches(equals(number))), [number])
+            self.assertEqual(ids(reader), list(range(3000)))
+
+        workers = [multiprocessing.get_context("fork").Process(target=work, args=[n]) for n in (1, 11, 21)]
+        for worker in workers:
+            worker.start()
+        for worker in workers:
+            worker.join()
+
+        self.assertEqual([worker.exitcode for worker in workers], [0, 0, 0])
+        self.assertCountEqual(ids(index.batches(between(end=0))), range(-30, 0))
+        self.assertEqual(ids(reader), list(range(3000)))
+
+    def test_a_refused_repeat_of_a_commit_leaves_its_outcome_unknown(self):
+        def relay(exchange):
+            exchange.answer(exchange.forward())
+
+        def refuse(exchange):
+            exchange.headers.replace_header("Authorization", "Bearer expired")
+            relay(exchange)
+
+        index, row = self.numbers(1), {"id": [7], "text": ["once"]}
+        with self.raises("unauthorized"):
+            self.through(relay, refuse).write(row)
+        with self.raises("unavailable"):
+            self.through(relay, lose_reply(), refuse).write(row)
+        self.assertEqual(index.count(equals(7)), 1)
 
     def test_pages_stay_at_one_instant(self):
         pages = []

@@ -108,7 +108,7 @@ class Table:
 
 
 class Client:
-    """A connection to a cluster. Threads may share it, but a forked process needs its own.
+    """A connection to a cluster. Threads and forked processes may share it.
 
     `servers` is a list of URLs, or one text with commas. A server that is silent for `timeout` seconds counts as failed. A call
     is repeated on one server after another for `patience` seconds, and then raises `unavailable`.

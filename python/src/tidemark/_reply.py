@@ -1,4 +1,5 @@
 import json
+import os
 from collections.abc import Iterator
 from typing import Any
 
@@ -14,6 +15,7 @@ class Reply:
 
     def __init__(self, response: urllib3.BaseHTTPResponse) -> None:
         self._response = response
+        self._owner = os.getpid()
         self._start = response.read(1)
         if not self._start and response.headers.get("Content-Length") != "0":
             self.close()
@@ -22,6 +24,8 @@ class Reply:
         self.headers = response.headers
 
     def read(self, size: int) -> bytes:
+        if self._owner != os.getpid():
+            raise ProtocolError("The reply is for the process that this one was forked from")
         start, self._start = self._start, b""
         return start + self._response.read(size - len(start)) if size > len(start) else start
 
@@ -39,8 +43,10 @@ class Reply:
         return "Content-Length" in self.headers or self._response.chunked
 
     def drain(self) -> None:
-        self._response.drain_conn()
+        if self._owner == os.getpid():
+            self._response.drain_conn()
 
     def close(self) -> None:
-        self._response.close()
-        self._response.release_conn()
+        if self._owner == os.getpid():
+            self._response.close()
+            self._response.release_conn()

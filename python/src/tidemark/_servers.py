@@ -1,4 +1,5 @@
 import json
+import os
 import random
 import ssl
 from collections.abc import Callable, Mapping, Sequence
@@ -22,23 +23,42 @@ class TryAgain(Exception):
     pass
 
 
+class Connections:
+    """Each process has its own, since two that shared a connection would take each other's replies."""
+
+    def __init__(self, open_pool: Callable[[], urllib3.PoolManager]) -> None:
+        self._open_pool = open_pool
+        self._own = os.getpid(), open_pool()
+        # Closing one takes locks, which a thread of the parent may have held at the fork.
+        self._inherited: list[urllib3.PoolManager] = []
+
+    def pool(self) -> urllib3.PoolManager:
+        owner, pool = self._own
+        if owner != os.getpid():
+            self._inherited.append(pool)
+            pool = self._open_pool()
+            self._own = os.getpid(), pool
+        return pool
+
+
 class Server:
     """Makes single attempts."""
 
-    def __init__(self, url: str, pool: urllib3.PoolManager) -> None:
+    def __init__(self, url: str, connections: Connections) -> None:
         parts = urllib3.util.parse_url(url)
         if parts.scheme not in ("http", "https") or not parts.host:
             raise ValueError(f"Invalid server {url!r}: it must look like http://host:7420")
         self.url = url.rstrip("/")
-        self._pool = pool
+        self._connections = connections
 
     def open(self, method: str, path: str, body: object, headers: Mapping[str, str]) -> Reply:
-        response = self._pool.request(
+        pool = self._connections.pool()
+        response = pool.request(
             method,
             self.url + path,
             body=body if isinstance(body, bytes) else None,
             json=None if isinstance(body, bytes) else to_json(body),
-            headers={**self._pool.headers, **headers},
+            headers={**pool.headers, **headers},
             preload_content=False,
             redirect=False,
             retries=False,
@@ -60,14 +80,16 @@ class Servers:
     ) -> None:
         if not urls:
             raise ValueError("Give at least one server")
-        self._pool = urllib3.PoolManager(
-            num_pools=len(urls),
-            maxsize=KEPT_CONNECTIONS,
-            headers={"Authorization": f"Bearer {token.strip()}"} if token else {},
-            ca_certs=ca_file,
-            timeout=urllib3.Timeout(connect=min(CONNECT_SECONDS, timeout), read=timeout),
+        self._connections = Connections(
+            lambda: urllib3.PoolManager(
+                num_pools=len(urls),
+                maxsize=KEPT_CONNECTIONS,
+                headers={"Authorization": f"Bearer {token.strip()}"} if token else {},
+                ca_certs=ca_file,
+                timeout=urllib3.Timeout(connect=min(CONNECT_SECONDS, timeout), read=timeout),
+            )
         )
-        self._servers = [Server(url.strip(), self._pool) for url in urls]
+        self._servers = [Server(url.strip(), self._connections) for url in urls]
         self._current = random.SystemRandom().randrange(len(urls))
         self._patience = patience
 
@@ -88,7 +110,7 @@ class Servers:
         return self.retry(lambda server: server.call("GET" if body is None else "POST", path, body))
 
     def close(self) -> None:
-        self._pool.clear()
+        self._connections.pool().clear()
 
     def _try_once(self, attempt: Callable[[Server], T]) -> T:
         position = self._current

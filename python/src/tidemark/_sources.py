@@ -1,5 +1,6 @@
 """Tables and rows that come from files which stay where they are."""
 
+import contextlib
 import os
 import secrets
 import warnings
@@ -34,11 +35,18 @@ def take_in(
         except TidemarkError as error:
             if error.code != "unavailable":
                 raise
-            before, taken = (taken, servers.read(f"{route}/{quote(name, safe='')}")["taken_files"])
+            before = taken
+            # The outage is the cause, whatever this question gets.
+            with contextlib.suppress(TidemarkError):
+                taken = servers.read(f"{route}/{quote(name, safe='')}")["taken_files"]
             if taken <= before:
                 raise
+    _warn_of_keys(name, reply)
+
+
+def _warn_of_keys(name: str, reply: Mapping[str, object]) -> None:
     if reply.get("unchecked_keys"):
-        warnings.warn(f"Rows of table '{name}' may have duplicate keys. An index on the key counts them.", stacklevel=3)
+        warnings.warn(f"Rows of table '{name}' may have duplicate keys. An index on the key counts them.", stacklevel=4)
 
 
 def import_new_files(servers: Servers, table_path: str, place: Place, request_id: str | None) -> int:
@@ -51,4 +59,6 @@ def import_new_files(servers: Servers, table_path: str, place: Place, request_id
         )
     if not listing["files"]:
         return table["instant"]
-    return commit(servers, table_path, table, {"files": listing["files"], "import": True}, request_id)
+    reply = commit(servers, table_path, table, {"files": listing["files"], "import": True}, request_id)
+    _warn_of_keys(table["name"], reply)
+    return int(reply["instant"])

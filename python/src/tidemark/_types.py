@@ -61,6 +61,7 @@ class TableInfo(TypedDict):
     columns: list[Column]
     key: list[str]
     latest_by: NotRequired[str]
+    unchecked_keys: bool
     instant: int
     oldest_instant: int
     indexes: list[IndexStatus]

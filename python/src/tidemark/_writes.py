@@ -2,8 +2,9 @@
 
 import secrets
 from collections.abc import Mapping
-from typing import Literal
+from typing import Any, Literal
 
+from ._errors import TidemarkError
 from ._frames import parts_of
 from ._servers import Server, Servers
 from ._types import TableInfo
@@ -25,17 +26,29 @@ def write(
             "part"
         ]
 
-    return commit(servers, table_path, table, {"parts": [upload(part) for part in parts_of(frame)]}, request_id)
+    parts = [upload(part) for part in parts_of(frame, table)]
+    return int(commit(servers, table_path, table, {"parts": parts}, request_id)["instant"])
 
 
 def commit(
     servers: Servers, table_path: str, table: TableInfo, content: Mapping[str, object], request_id: str | None
-) -> int:
+) -> Any:
     request = {"request_id": secrets.token_hex(16) if request_id is None else request_id, **content}
+    in_doubt = False
 
-    def attempt(server: Server) -> int:
+    def attempt(server: Server) -> Any:
+        nonlocal in_doubt
         now: TableInfo = server.call("GET", table_path)
         seen = {"Tidemark-Seen": f"{table['id']}:{now['instant']}"}
-        return int(server.call("POST", f"{table_path}/commits", request, seen)["instant"])
+        try:
+            return server.call("POST", f"{table_path}/commits", request, seen)
+        except Exception as failure:
+            in_doubt = in_doubt or not isinstance(failure, TidemarkError)
+            raise
 
-    return servers.retry(attempt)
+    try:
+        return servers.retry(attempt)
+    except TidemarkError as error:
+        if not in_doubt or error.code == "unavailable":
+            raise
+        raise TidemarkError("unavailable", f"The commit may have been made. Its repeat got {error}") from error
