@@ -137,6 +137,19 @@ class StreamingWriteTest extends WithJavaCatalog {
         assertThat(cluster.scan(name)).containsExactlyInAnyOrder(List.of("12", "late"), List.of("8", "twice"));
     }
 
+    @Test
+    void underLatestByANewerUpsertsDeleteIsNotIgnored() throws IOException {
+        Table table = create(Map.of("tidemark.key", "v", "tidemark.latest-by", "id"));
+        table.newAppend().appendFile(file(table, "k", 1)).commit();
+        delta(table)
+                .addRows(file(table, "k", 2))
+                .addDeletes(keys(table, 2, "k"))
+                .commit();
+
+        assertThat(cluster.scan(name)).containsExactly(List.of("2", "k"));
+        assertThat(cluster.client.table(name).timeline(100)).isNotEmpty().allMatch(event -> event.ignored() == 0);
+    }
+
     /** The commit has versions 5 and 1 of one key, in one file or in two, and deletes the first by its position. */
     @ParameterizedTest
     @CsvSource({"0, false, 1", "0, true, 1", "1, false, 5", "1, true, 5", "2, false,"})

@@ -148,6 +148,7 @@ public final class CommitWrites {
     /** Shows a key's writes to the rule, notes which it ignores, and returns whether it admits any. */
     boolean judge(int key, MergeRule rule, BitSet ignored) {
         boolean any = false;
+        boolean anyRow = false;
         for (int write = firstOfKey[key]; write != END; write = nextOfKey[write]) {
             boolean admitted = !deletes.get(write)
                     ? rule.admitsRow(ranks[write])
@@ -158,6 +159,11 @@ public final class CommitWrites {
                 ignored.flip(write);
             }
             any |= admitted;
+            anyRow |= admitted && !deletes.get(write);
+        }
+        // Such a delete shares the fate of its rows. One that is admitted replaces the key's row anyway.
+        for (int write = firstOfKey[key]; write != END && ofUpserts.get(write); write = nextOfKey[write]) {
+            ignored.set(write, !anyRow);
         }
         return any;
     }
