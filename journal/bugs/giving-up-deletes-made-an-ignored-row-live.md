@@ -8,6 +8,6 @@
 
 **A wrong guess.** "Keep the greatest rank of each key" is not enough. After a delete of the key alone, an older row is rightly accepted, and the deleted newer one would have displaced it. So a row that is known to be live wins whatever its rank. Rows of the tail prove nothing here, since they may be ignored themselves.
 
-**Cost.** A give-up under `latest_by` reads the table's keys once for each million harmed rows. The task is new, so below level 7 the sequencer runs it. If no sound file has the key, a row that was deleted without a marker can still come back, as the runbook says.
+**Cost.** A give-up under `latest_by` reads the table's keys once for each million harmed rows. It needs the other files and their deletes, so all that is lost must be given up together. The task is new, so below level 7 the sequencer runs it. If no sound file has the key, a row that was deleted without a marker can still come back, as the runbook says.
 
 **Test.** `MergedWritesTest.givingUpDeletesBringsBackNoRowThatANewerOneOrAMarkerKeepsOut`, and the mutation `late-give-up`.

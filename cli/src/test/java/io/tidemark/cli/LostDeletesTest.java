@@ -75,6 +75,24 @@ class LostDeletesTest {
     }
 
     @Test
+    void underLatestByARowThatComesBackKeepsAnOlderOneOut() throws IOException {
+        site.shell.ok("table create late id:long at:long --key id --latest-by at");
+        site.shell.ok(
+                "write late - --format csv",
+                LongStream.range(0, 40).mapToObj(id -> id + ",12\n").collect(Collectors.joining("", "id,at\n", "")));
+        site.shell.ok("delete late --key 1");
+        site.shell.ok("compact late");
+        // With no restart, the sequencer still remembers that the key has no row.
+        Path lost = newest(".vectors");
+        deleteWithItsTwin(lost);
+        site.shell.ok("repair late --give-up " + folder.resolve("store").relativize(lost));
+
+        site.shell.ok("write late - --format csv", "id,at\n1,9\n");
+
+        assertThat(site.shell.rows("scan late")).hasSize(40).contains("1,12");
+    }
+
+    @Test
     void aVectorOfRowsThatWereAllWrittenAgainIsMadeAgain() throws IOException {
         site.write("t", 7);
         site.write("t", 8);

@@ -2,7 +2,6 @@ package io.tidemark.engine.merge;
 
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.job.Term;
-import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableState;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -50,8 +49,9 @@ public final class RankHistory {
     private volatile Link absorbed;
     private final AtomicLong absorbedKeys = new AtomicLong();
 
-    /** Only the sequencer's thread uses it. */
+    // Only the sequencer's thread uses these.
     private Link last;
+    private long revivals;
 
     /** Before the term takes its first commit. */
     public RankHistory(Term term) {
@@ -89,11 +89,9 @@ public final class RankHistory {
                 ? 0
                 : state.snapshots().lastEntry().getValue().lastWrite();
         if (lastWrite > last.instant) {
-            append(
-                    lastWrite,
-                    HeaderNote.REVIVED_ROWS.isIn(state.header())
-                            ? new Revival(state.tail().ranks().greatest())
-                            : new Removal());
+            long now = term.lostFiles().revivals();
+            append(lastWrite, now > revivals ? new Revival(state.tail().ranks().greatest()) : new Removal());
+            revivals = now;
         }
     }
 

@@ -37,6 +37,7 @@ public final class Verdicts implements Completion {
     private final RankHistory.Writes effect;
     private RankHistory.Link seen;
     private boolean doubtful;
+    private boolean revived;
     private BitSet promisedIgnored = new BitSet();
 
     public Verdicts(RankHistory history, CommitWrites writes) {
@@ -93,6 +94,7 @@ public final class Verdicts implements Completion {
                 });
             } else {
                 doubtful = true;
+                revived |= next.effect() instanceof RankHistory.Revival;
             }
         }
     }
@@ -119,8 +121,8 @@ public final class Verdicts implements Completion {
         history.noteOtherWrites(state);
         judge();
         promisedIgnored.andNot(ignored);
-        // The row that a write has lost to may be gone.
-        if ((doubtful && !ignored.isEmpty()) || !promisedIgnored.isEmpty()) {
+        // The row that a write has lost to may be gone, and one that it should lose to may be back.
+        if (revived || (doubtful && !ignored.isEmpty()) || !promisedIgnored.isEmpty()) {
             throw new Overtaken();
         }
         Committed commit = (Committed) change;

@@ -1,7 +1,9 @@
 package io.tidemark.engine.repair;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
+import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.LoggedDeletes;
@@ -114,7 +116,7 @@ public record FindOutranked(
             if (batch.size() == KEYS_PER_SEARCH || position == rows.ranks.length - 1) {
                 Map<KeyDigest, Long> least = new HashMap<>();
                 batch.forEach((row, key) -> least.merge(key, rows.ranks[row], Math::min));
-                Map<KeyDigest, Long> markers = new MarkerSearch(node, ranking).greatestOf(least);
+                Map<KeyDigest, Long> markers = markersOf(node, least);
                 batch.forEach((row, key) -> {
                     if (rows.ranks[row] < markers.getOrDefault(key, Rank.LEAST)) {
                         rows.outranked.set(row);
@@ -123,6 +125,18 @@ public record FindOutranked(
                 batch.clear();
             }
         });
+    }
+
+    /** Markers that are lost too prove nothing, and must not keep the deletes from being given up. */
+    private Map<KeyDigest, Long> markersOf(Storage node, Map<KeyDigest, Long> leastRanks) {
+        try {
+            return new MarkerSearch(node, ranking).greatestOf(leastRanks);
+        } catch (DamagedObjectException damage) {
+            if (ReadFaults.mayComeBack(damage)) {
+                throw damage;
+            }
+            return Map.of();
+        }
     }
 
     @Override
