@@ -21,6 +21,6 @@ Only the last was built.
 A server asks the sequencer for each new name (`GivenNames`), beside its reads of the commit, so no round trip is added. The first snapshot to ask keeps the name. A read of another waits for the follower, which records that one beyond all names, and the lost snapshot's instant is then `expired`.
 A read waits half a second for the answer, and the question is repeated until a sequencer has it.
 
-**What stays.** The source has lost a commit that it acknowledged. If the sequencer also fails or is cut off between the read of that commit and its record, no trace of it is left, and only the checksum tells. That stays among the known issues.
+**What stays.** The source has lost a commit that it acknowledged. If the sequencer also fails or is cut off between the read of that commit and its record, no trace of it is left, and only the checksum tells. [A stored claim](../decisions/a-stored-claim-for-each-name.md) has since closed that.
 
 **Test.** `UnrecordedSnapshotsTest.aCommitAfterTheSourceWasRestored…` commits and restores until two checksums meet. The mutations are `name-read-once` and `name-recorded-once`.

@@ -99,7 +99,7 @@ class FollowedLookupBudgetTest {
     /** A file of a few megabytes is read whole for its digest, and a larger one by its columns. */
     @ParameterizedTest
     @CsvSource({"by_id, 0", "by_postcode, 0", "by_id, 200", "by_postcode, 200", "by_id, 5000", "by_postcode, 5000"})
-    void fourMoreJustAfterACommitAndNoWriteOrTask(String index, int payloadBytes) {
+    void fourMoreJustAfterACommitWithOnePutAndNoTask(String index, int payloadBytes) {
         onAFollowedTable(Turns.StoreKind.AWS, () -> {
             Object value = index.equals("by_id") ? (Object) 1L : "first";
             assertThat(lookUp(index, value, Duration.ZERO)).hasSize(index.equals("by_id") ? 1 : 1000);
@@ -114,7 +114,9 @@ class FollowedLookupBudgetTest {
             count.assertAtMost(1 + 4);
             assertThat(count.requests())
                     .filteredOn(request -> request.sender().equals("server-1"))
-                    .noneMatch(request -> request.verb().contains("put"));
+                    .filteredOn(request -> request.verb().contains("put"))
+                    .singleElement()
+                    .matches(request -> request.subject().contains("/names/"));
             assertThat(turns.on(
                                     reader.context(),
                                     () -> reader.server().reader("t").source().known())

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * succeeds only between two sightings of the claim.
  */
 final class ClaimedBucket extends ForwardingStore {
-    /** A commit looks for the claims of its parts and its slot beside its other requests. */
+    /** A commit looks for the claims of its parts and its slot beside its other requests, and so does a read for its name. */
     private static final Pattern GUARDED =
-            Pattern.compile("tables/[^/]+/(?!uploads/)|log/[^/]+/(checkpoints|keys|pages|boundaries)/|catalog/");
+            Pattern.compile("tables/[^/]+/(?!uploads/|names/)|log/[^/]+/(checkpoints|keys|pages|boundaries)/|catalog/");
 
     /** The store of the logs is asked for absent objects all the time, but these answer requests. */
     private static final Pattern DOUBTED = Pattern.compile("catalog/([^@]|@tables/|@namespaces/|@older/)");

@@ -328,6 +328,9 @@ public final class Cleanup {
         listings.forEachStretch(state, state.paths().work(), effort, judge);
         List<String> plans = listings.of(state, state.paths().plans(), effort);
         List<String> iceberg = listings.of(state, state.paths().iceberg(), effort);
+        if (state.following() != null) {
+            listings.forEachStretchBefore(state.paths().names(), state.paths().claimOf(state.horizon()), judge);
+        }
         List<String> listed =
                 Stream.of(plans, iceberg, incoming).flatMap(List::stream).toList();
         Predicate<String> garbage = garbageAmong(state, listed);

@@ -7,6 +7,7 @@ import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.timeline.state.Ledger;
+import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.OptionalLong;
@@ -87,6 +88,8 @@ public final class Garbage {
                                         .getValue()
                                         .timeMillis()))
                                 < 0;
+            case NAMES ->
+                paths.nameClaimedBy(location).stream().anyMatch(name -> SnapshotInstants.isSpent(state, name));
             case PLANS -> PlanObjects.outdated(state, location);
             case MAPS, AGES, RELEASED, UNKNOWN -> false;
         };

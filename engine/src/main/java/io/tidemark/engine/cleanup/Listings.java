@@ -32,6 +32,7 @@ final class Listings {
     /** By default a stretch has 131,072 objects. */
     private static final int PAGES_PER_STRETCH = 64;
 
+    private static final int OBJECTS_PER_REQUEST = 1000;
     private static final int PASSES_PER_PERIOD_OF_ERASURE = 4;
 
     private final Term term;
@@ -58,6 +59,18 @@ final class Listings {
         List<String> all = new ArrayList<>();
         forEachStretch(state, folder, effort, all::addAll);
         return all;
+    }
+
+    /** For a folder whose old objects come first. */
+    void forEachStretchBefore(String folder, String end, Consumer<List<String>> stretches) {
+        List<String> page = List.of(folder);
+        do {
+            page = term.node().store().listAfter(folder, page.getLast(), OBJECTS_PER_REQUEST).stream()
+                    .map(ObjectInfo::location)
+                    .filter(location -> location.compareTo(end) < 0)
+                    .toList();
+            stretches.accept(page);
+        } while (page.size() == OBJECTS_PER_REQUEST);
     }
 
     /** Gives at least those objects that the state does not name, or in a huge folder some of them. Throws {@code unavailable} if a store of the folder is away. */

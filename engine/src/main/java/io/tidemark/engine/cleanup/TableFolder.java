@@ -17,6 +17,7 @@ public enum TableFolder {
     PLANS(TablePaths::plans),
     MAPS(TablePaths::maps),
     AGES(TablePaths::ages),
+    NAMES(TablePaths::names),
     RELEASED(TablePaths::released),
     /** Nothing deletes what lies here, and a purge names it. */
     UNKNOWN(_ -> "");
@@ -41,7 +42,7 @@ public enum TableFolder {
     public boolean isBackedUpWhole() {
         return switch (this) {
             case RELEASED -> true;
-            case UPLOADS, WORK, INCOMING, ICEBERG, PLANS, MAPS, AGES, UNKNOWN -> false;
+            case UPLOADS, WORK, INCOMING, ICEBERG, PLANS, MAPS, AGES, NAMES, UNKNOWN -> false;
         };
     }
 }

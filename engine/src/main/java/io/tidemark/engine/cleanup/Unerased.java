@@ -320,6 +320,8 @@ public record Unerased(NodeContext node, TableState state) {
         TablePaths paths = state.paths();
         return switch (TableFolder.of(paths, location)) {
             case AGES -> Optional.empty();
+            // A claim has only hashes of whole paths.
+            case NAMES -> paths.nameClaimedBy(location).isPresent() ? Optional.empty() : unreferenced(location, false);
             case MAPS -> MapNames.isOfARetainedFile(state, location) ? Optional.empty() : unreferenced(location, true);
             case PLANS ->
                 Optional.of(holder(

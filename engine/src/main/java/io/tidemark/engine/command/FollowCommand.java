@@ -90,7 +90,7 @@ public interface FollowCommand extends Command {
         }
     }
 
-    /** See {@link Follower#giveNames}. It writes nothing. */
+    /** See {@link Follower#giveNames}. It writes nothing, and from level 7 on no read needs its answer. */
     @Since(6)
     record AskForNames(Map<Long, String> wanted) implements SequencerRequest<AskForNames.Leave> {
         public record Leave(@JsonValue boolean given) {}

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -70,10 +71,18 @@ record EvidenceReader(NodeContext node, String layout, Schema schema) {
 
     /** Empty if the source cannot tell what changed, or if that is too much for one node's memory. */
     Optional<Evidence> read(SourceSnapshot from, SourceSnapshot to) {
+        return read(from, to, _ -> {});
+    }
+
+    /** @param early gets what has changed before the files are read, unless another caller does the reading */
+    Optional<Evidence> read(SourceSnapshot from, SourceSnapshot to, Consumer<Difference> early) {
         return node.cache()
                 .get(
                         new Key(new Step(from.listing(), to.listing()), from.id(), to.id(), layout, schema),
-                        () -> readerOn(node).changes(from, to, MOST_ENTRIES).flatMap(this::readIfItFits),
+                        () -> readerOn(node).changes(from, to, MOST_ENTRIES).flatMap(difference -> {
+                            early.accept(difference);
+                            return readIfItFits(difference);
+                        }),
                         found ->
                                 layout.length() + found.map(Evidence::heapBytes).orElse(0L));
     }

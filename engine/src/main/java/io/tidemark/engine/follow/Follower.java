@@ -25,6 +25,7 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -483,12 +484,10 @@ public final class Follower {
         }
     }
 
-    /** Before the table goes any further, since a commit may name another spelling of a path that it has. */
     private SourceHead withExactPaths(Mirror mirror, SourceHead head) {
-        if (!(head.withExactPaths(term.state().header().level()).orElse(null) instanceof SourceHead exact)
-                || !(following().position() instanceof SourceSnapshot position)) {
-            return head;
-        }
+        SourceHead exact = head.withExactPaths(term.state().header().level()).orElseThrow();
+        SourceSnapshot position = Objects.requireNonNull(following().position());
+
         try {
             mirror.spellings().respell(head, exact, head.stillHas(position) ? position : head.current());
         } catch (MissingObjectException cleanedAway) {
@@ -569,53 +568,21 @@ public final class Follower {
     /** Returns the head as the table now sees it. */
     private SourceHead reach(SourceHead found) {
         Mirror mirror = mirror();
-        SourceHead head = withExactPaths(mirror, found);
-        Following.Notes notes = new Following.Notes(head.memory(), head.unreadable());
-        // No read may find a column both left out and not noted.
-        Map<String, String> meanwhile = new TreeMap<>(following().noted().unreadable());
-        meanwhile.putAll(notes.unreadable());
-        note(new Following.Notes(notes.memory(), meanwhile));
-        if (following().position() instanceof SourceSnapshot position && head.mayHaveMisread(position)) {
-            outdated.addAllFollowed();
-        }
-        if (following().position() instanceof SourceSnapshot position && head.mayHaveDroppedFiles(position)) {
-            checks.doubtAllFollowed();
-        }
-        reusedNames.expect(head);
-        if (!head.schema().equals(term.state().schema()) || !head.displacedIds().isEmpty()) {
-            if (following().position() != null
-                    && (head.retypesADroppedField()
-                            || Retyping.between(term.state().schema(), head))) {
-                outdated.addAllFollowed();
-            }
-            dropIfIndexed(head.displacedIds());
-            term.record(new SchemaFollowed(head.schema()));
-        }
-        note(notes);
-        new NestedIncludes(term.state(), head).leaveOut(term);
-        if (following().position() == null && following().comparedAt() == 0) {
-            // An earlier release has begun this table.
-            mirror.spellings().learn(head);
-            term.record(new SourceCompared(term.state().instant()));
-        }
-        if (following().position() == null) {
-            mirror.takeIn(head, this::rivals);
-            checks.beginFirstPause();
-        }
-        noteSoundFirstDeletes();
+        SourceHead head = carryOut(EnumSet.range(Duty.SPELL_EXACTLY, Duty.NOTE_SOUND_FIRST_DELETES), found);
         // First, since a later snapshot's deletes may need a read of those files.
         retakeWhatIsWanted(mirror, head);
-        if (Following.lacksDeletes(term.state())) {
-            mirror.beginAgain(head);
-        }
+        carryOut(EnumSet.of(Duty.TAKE_FIRST_DELETES), head);
         if (toBindAgain.get() instanceof Set<Long> fileIds) {
             mirror.bindAgain(head, fileIds);
             toBindAgain.compareAndSet(fileIds, null);
         }
-        mirror.reach(head);
-        if (!following().spelled()) {
-            mirror.spellings().learn(head);
+        if (Duty.COMPARE_POSITION.isDue(term.state(), head)) {
+            carryOut(Duty.COMPARE_POSITION, head);
+        } else {
+            mirror.reach(head);
         }
+        carryOut(EnumSet.of(Duty.LEARN_SPELLINGS), head);
+
         if (toMend instanceof Findings findings) {
             SourceComparison census = new SourceComparison(term.node(), term.board(), term.lifetime(), term.state());
             mirror.mend(head, census.entries(head), findings.replaced());
@@ -625,6 +592,60 @@ public final class Follower {
         outdated.expire();
         reusedNames.settle(head);
         return head;
+    }
+
+    /** Each is judged on the state that those before have left. Returns the head as the table then sees it. */
+    private SourceHead carryOut(Set<Duty> duties, SourceHead found) {
+        SourceHead head = found;
+        for (Duty duty : duties) {
+            if (duty.isDue(term.state(), head)) {
+                head = carryOut(duty, head);
+            }
+        }
+        return head;
+    }
+
+    private SourceHead carryOut(Duty duty, SourceHead head) {
+        Mirror mirror = mirror();
+        switch (duty) {
+            case SPELL_EXACTLY -> {
+                return withExactPaths(mirror, head);
+            }
+            case NOTE_UNREADABLE -> {
+                Map<String, String> meanwhile =
+                        new TreeMap<>(following().noted().unreadable());
+                meanwhile.putAll(head.unreadable());
+                note(new Following.Notes(head.memory(), meanwhile));
+            }
+            case OUTDATE_MISREAD -> outdated.addAllFollowed();
+            case DOUBT_DROPPED_FILES -> checks.doubtAllFollowed();
+            case EXPECT_REUSED_NAMES -> reusedNames.expect(head);
+            case TAKE_COLUMNS -> takeColumns(head);
+            case TAKE_NOTES -> note(Duty.notesOf(head));
+            case LEAVE_OUT_NESTED -> new NestedIncludes(term.state(), head).leaveOut(term);
+            case MARK_BEGINNING -> {
+                mirror.spellings().learn(head);
+                term.record(new SourceCompared(term.state().instant()));
+            }
+            case TAKE_IN -> {
+                mirror.takeIn(head, this::rivals);
+                checks.beginFirstPause();
+            }
+            case NOTE_SOUND_FIRST_DELETES -> term.record(TableAltered.noting(HeaderNote.SOUND_FIRST_DELETES, true));
+            case TAKE_FIRST_DELETES -> mirror.beginAgain(head);
+            case COMPARE_POSITION -> mirror.reachAnew(head);
+            case LEARN_SPELLINGS -> mirror.spellings().learn(head);
+        }
+        return head;
+    }
+
+    private void takeColumns(SourceHead head) {
+        if (following().position() != null
+                && (head.retypesADroppedField() || Retyping.between(term.state().schema(), head))) {
+            outdated.addAllFollowed();
+        }
+        dropIfIndexed(head.displacedIds());
+        term.record(new SchemaFollowed(head.schema()));
     }
 
     /** In one step, since a retake reads the other files and their vectors. */
@@ -639,14 +660,6 @@ public final class Follower {
         }
         retakesWanted.addAndGet(-retakes);
         lost.forEach(retake -> retake.done.set(true));
-    }
-
-    /** A table gets its first deletes once, and an earlier release lost only those that it logged. */
-    private void noteSoundFirstDeletes() {
-        TableState state = term.state();
-        if (Following.hasUnprovenFirstDeletes(state) && state.tail().log().sourceKey() == null) {
-            term.record(TableAltered.noting(HeaderNote.SOUND_FIRST_DELETES, true));
-        }
     }
 
     /** An index knows its field by the id, so it fails as after a drop, and does not pass to the field that gets that id. */

@@ -13,7 +13,8 @@ import java.util.TreeMap;
 
 /**
  * Which snapshot each {@linkplain SnapshotInstants name} has been given to, by a read or by the follower. A source that is put back to a
- * backup counts again, so two of its snapshots may come to the same name. The first keeps it. This lives in the sequencer's memory.
+ * backup counts again, so two of its snapshots may come to the same name. The first keeps it. This lives in the sequencer's memory,
+ * and decides only at level 6, for the reads of nodes that store no {@linkplain NameClaims claims}.
  */
 final class GivenNames {
     /** A read that asks for an older one waits for the follower. */
@@ -32,6 +33,7 @@ final class GivenNames {
      * @param wanted by name, the {@linkplain #identityOf identity} of each snapshot
      */
     synchronized boolean giveToARead(TableState state, Map<Long, String> wanted) {
+        forgetOldOnes(state);
         return wanted.keySet().stream()
                         .allMatch(name -> owners.containsKey(name) || SnapshotInstants.mayAwaitItsSnapshot(state, name))
                 && give(wanted);
@@ -43,9 +45,7 @@ final class GivenNames {
 
     /** The same change, in which a snapshot whose name is another's passes all that reads may have named. */
     synchronized SnapshotsFollowed giveTo(SnapshotsFollowed change, TableState state) {
-        while (owners.size() > RECORDED_ONES_KEPT && !SnapshotInstants.mayAwaitItsSnapshot(state, owners.firstKey())) {
-            owners.pollFirstEntry();
-        }
+        forgetOldOnes(state);
         List<Long> before = SnapshotInstants.namesOfTheLast(state.snapshots());
         List<SnapshotsFollowed.Step> steps = new ArrayList<>();
         for (SnapshotsFollowed.Step step : change.steps()) {
@@ -57,6 +57,12 @@ final class GivenNames {
             before = given ? List.copyOf(wanted.keySet()) : List.of();
         }
         return new SnapshotsFollowed(steps, change.vectors(), change.unappliedKey(), change.deletes());
+    }
+
+    private void forgetOldOnes(TableState state) {
+        while (owners.size() > RECORDED_ONES_KEPT && !SnapshotInstants.mayAwaitItsSnapshot(state, owners.firstKey())) {
+            owners.pollFirstEntry();
+        }
     }
 
     private boolean give(Map<Long, String> wanted) {

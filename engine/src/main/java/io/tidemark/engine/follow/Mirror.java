@@ -74,13 +74,22 @@ final class Mirror {
 
     /** Follows each snapshot up to the current one. Those that cannot be read, or no longer, are passed over. */
     void reach(SourceHead head) {
-        SourceSnapshot position = Objects.requireNonNull(position());
-
-        boolean stale = Continuity.isStale(position, head) || Continuity.endsOnTheWay(term.state(), head);
-        List<Turn> pending = stale ? pendingFromPosition(head) : pendingAfter(head);
-        if (stale || (outrun && !pending.isEmpty())) {
+        List<Turn> pending = pendingAfter(head);
+        if (outrun && !pending.isEmpty()) {
             resume(head, pending, Doubts.NONE);
         }
+        follow(head, pending);
+    }
+
+    /** The same, after a comparison of all files with the snapshot that the table is at. */
+    void reachAnew(SourceHead head) {
+        List<Turn> pending = pendingFromPosition(head);
+        resume(head, pending, Doubts.NONE);
+        follow(head, pending);
+    }
+
+    private void follow(SourceHead head, List<Turn> pending) {
+
         int mostSteps = MOST_STEPS;
         while (!pending.isEmpty()) {
             List<Turn> steps = List.copyOf(pending.subList(0, Math.min(mostSteps, pending.size())));

@@ -5,9 +5,12 @@ import io.tidemark.core.HeapAccount;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.source.DeleteRule;
+import io.tidemark.engine.source.Difference;
+import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.UnrecordedObjects;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
@@ -20,6 +23,7 @@ import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,14 +36,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives one server's reads the snapshots that a table's log still lacks. It takes the follower's own {@link PlainSteps}, and
- * applies their records to a state that is never stored. It makes no write and needs no worker. Safe to share.
+ * applies their records to a state that is never stored. It writes only its {@linkplain NameClaims claims}, and needs no worker. Safe to share.
  */
 public final class Overlay {
     private static final int STEPS_READ_AT_ONCE = 32;
@@ -51,8 +54,8 @@ public final class Overlay {
     /** Instants must stay behind the sequencer's clock too. */
     private static final Duration CLOCK_MARGIN = Duration.ofSeconds(5);
 
-    /** Reads go on while a table has no sequencer. The question is then repeated until the next one has it. */
-    private static final Duration WAIT_FOR_NAMES = Duration.ofMillis(500);
+    /** Beyond the reading of its commit. */
+    private static final Duration USUAL_WAIT_FOR_A_CLAIM = Duration.ofMillis(250);
 
     /** @param after the instant of the snapshot before, which stands for all the files that the step finds */
     private record Key(long after, long name, SnapshotInstants.Next to, String layout, Schema schema) {}
@@ -62,20 +65,28 @@ public final class Overlay {
     private final NodeContext node;
     private final Scheduler scheduler;
     private final Consumer<ParquetSource> onNewFile;
-    private final Predicate<Map<Long, String>> askForNames;
+    private final Consumer<Map<Long, String>> announce;
+    private final Supplier<TableState> fresh;
     private final UnrecordedObjects objects = new UnrecordedObjects();
 
     // Guarded by this.
     private final Map<Key, Step> steps = new LinkedHashMap<>();
+    private final Map<Key, CompletableFuture<Boolean>> claims = new HashMap<>();
     private final Heap.Claim memory;
     private volatile @Nullable Applied last;
 
     /**
      * @param onNewFile is told of each data file that a new step adds
-     * @param askForNames asks the sequencer: see {@link GivenNames#giveToARead}
+     * @param announce tells the sequencer which names reads are about to use: see {@link ReadsAhead}
+     * @param fresh gives the log's latest state
      */
-    public Overlay(NodeContext node, Consumer<ParquetSource> onNewFile, Predicate<Map<Long, String>> askForNames) {
-        this.askForNames = askForNames;
+    public Overlay(
+            NodeContext node,
+            Consumer<ParquetSource> onNewFile,
+            Consumer<Map<Long, String>> announce,
+            Supplier<TableState> fresh) {
+        this.announce = announce;
+        this.fresh = fresh;
         this.node = node;
         this.scheduler = node.scheduler();
         this.onNewFile = onNewFile;
@@ -84,7 +95,7 @@ public final class Overlay {
 
     /** If not, a look at the source is of no use to {@link #on}. */
     public static boolean mayServe(TableState recorded) {
-        return Continuity.mayHold(recorded);
+        return recorded.header().level() >= SnapshotsFollowed.LEVEL_OF_CLAIMS && Continuity.mayHold(recorded);
     }
 
     /** For reading the slices that its states name. */
@@ -94,19 +105,22 @@ public final class Overlay {
 
     /**
      * The table as it will be once the follower has reached the head, which may be the recorded state itself. Empty if that takes more
-     * than plain steps, or more memory than there is.
+     * than plain steps, or more memory than there is, or a name that is not known to be its snapshot's.
+     *
+     * @param goesOnWaiting is asked if a claim is slow
      */
-    public Optional<TableState> on(TableState recorded, SourceHead look) {
+    public Optional<TableState> on(TableState recorded, SourceHead look, BooleanSupplier goesOnWaiting) {
         SourceHead head = look.seenBy(recorded);
         return Continuity.pending(recorded, head)
-                .flatMap(turns -> turns.isEmpty() ? Optional.of(recorded) : on(recorded, head, turns));
+                .flatMap(turns -> turns.isEmpty() ? Optional.of(recorded) : on(recorded, head, turns, goesOnWaiting));
     }
 
-    private Optional<TableState> on(TableState recorded, SourceHead head, List<Turn> turns) {
+    private Optional<TableState> on(
+            TableState recorded, SourceHead head, List<Turn> turns, BooleanSupplier goesOnWaiting) {
         SourceSnapshot position = Objects.requireNonNull(
                 Objects.requireNonNull(recorded.following()).position());
         // A source that shows only its current snapshot would hide from the follower one that a read has named.
-        if (!SnapshotInstants.mayNameNext(recorded) || !head.has(position.id())) {
+        if (!mayServe(recorded) || !SnapshotInstants.mayNameNext(recorded) || !head.has(position.id())) {
             return Optional.empty();
         }
         long timeMillis = scheduler.nowMillis() - CLOCK_MARGIN.toMillis();
@@ -128,24 +142,40 @@ public final class Overlay {
                 && same.steps.equals(known)) {
             return Optional.of(same.state);
         }
-        return new Extension(recorded, new EvidenceReader(node, layout, head.schema()), layout, timeMillis)
+        return new Extension(
+                        recorded, new EvidenceReader(node, layout, head.schema()), layout, timeMillis, goesOnWaiting)
                 .through(turns, keys, known);
     }
 
-    /** The sequencer's answer comes while the steps are being read. */
-    private BooleanSupplier beginToAskForNames(List<Key> keys) {
+    private void announce(List<Key> keys) {
         if (keys.isEmpty()) {
-            return () -> true;
+            return;
         }
         Map<Long, String> wanted = new TreeMap<>();
         keys.forEach(key -> wanted.put(key.name, GivenNames.identityOf(key.to)));
-        long startNanos = scheduler.nanoTime();
-        CompletableFuture<Boolean> given = scheduler.forAll(() -> scheduler.fork(() -> askForNames.test(wanted)));
-        return () -> {
-            Duration left = WAIT_FOR_NAMES.minus(scheduler.since(startNanos));
-            scheduler.awaitDone(given, left.isPositive() ? left : Duration.ZERO);
-            return given.state() != Future.State.SUCCESS || given.resultNow();
-        };
+        scheduler.startForAll(() -> announce.accept(wanted));
+    }
+
+    /** Reads share it, and its outcome is kept for as long as a step. One that has failed is made again. */
+    private synchronized CompletableFuture<Boolean> claim(TablePaths paths, Key key, Difference difference) {
+        if (claims.get(key) instanceof CompletableFuture<Boolean> begun && !begun.isCompletedExceptionally()) {
+            return begun;
+        }
+        NameClaims.Claim wanted = NameClaims.Claim.of(
+                key.to,
+                key.after,
+                difference.added().stream().filter(SourceFile::holdsRows).map(SourceFile::location));
+        // Cleanup deletes claims behind the horizon, so a put that is very late proves nothing.
+        BooleanSupplier isInTime = () -> fresh.get().horizon() <= key.name;
+        CompletableFuture<Boolean> claim = scheduler.forAll(() ->
+                scheduler.fork(() -> new NameClaims(node.store(), paths).claim(key.name, wanted, scheduler, isInTime)));
+        claims.put(key, claim);
+        scheduler.after(KEPT_FOR, () -> forget(key, claim));
+        return claim;
+    }
+
+    private synchronized void forget(Key key, CompletableFuture<Boolean> claim) {
+        claims.remove(key, claim);
     }
 
     /** The steps of the first keys, up to one that is not held. */
@@ -234,11 +264,18 @@ public final class Overlay {
         private final EvidenceReader reader;
         private final DeleteRule rule;
         private final long timeMillis;
+        private final BooleanSupplier goesOnWaiting;
         private final List<Step> taken = new ArrayList<>();
         private final Set<String> removed = new HashSet<>();
         private TableState state;
 
-        Extension(TableState recorded, EvidenceReader reader, String layout, long timeMillis) {
+        Extension(
+                TableState recorded,
+                EvidenceReader reader,
+                String layout,
+                long timeMillis,
+                BooleanSupplier goesOnWaiting) {
+            this.goesOnWaiting = goesOnWaiting;
             this.timeMillis = timeMillis;
             this.recorded = recorded;
             this.reader = reader;
@@ -247,17 +284,17 @@ public final class Overlay {
         }
 
         Optional<TableState> through(List<Turn> turns, List<Key> keys, List<Step> known) {
-            BooleanSupplier mayName = beginToAskForNames(keys.subList(known.size(), keys.size()));
+            announce(keys.subList(known.size(), keys.size()));
             known.forEach(this::take);
             while (taken.size() < turns.size()) {
                 int first = taken.size();
-                for (Optional<Evidence> read :
-                        read(turns.subList(first, Math.min(turns.size(), first + STEPS_READ_AT_ONCE)))) {
+                int end = Math.min(turns.size(), first + STEPS_READ_AT_ONCE);
+                for (Optional<Evidence> read : read(turns.subList(first, end), keys.subList(first, end))) {
                     Turn turn = turns.get(taken.size());
                     Key key = keys.get(taken.size());
                     if (!(heldOf(List.of(key)).stream()
                                     .findFirst()
-                                    .or(() -> read.filter(_ -> mayName.getAsBoolean())
+                                    .or(() -> read.filter(evidence -> isGiven(key, evidence))
                                             .flatMap(evidence -> stepOf(turn, key, evidence)))
                                     .orElse(null)
                             instanceof Step step)) {
@@ -270,14 +307,29 @@ public final class Overlay {
             return Optional.of(state);
         }
 
-        private List<Optional<Evidence>> read(List<Turn> next) {
+        /** Silence is no consent. */
+        private boolean isGiven(Key key, Evidence evidence) {
+            CompletableFuture<Boolean> claim = claim(recorded.paths(), key, evidence.difference());
+            if (!scheduler.awaitDone(claim, USUAL_WAIT_FOR_A_CLAIM) && goesOnWaiting.getAsBoolean()) {
+                scheduler.awaitDone(claim, Follower.PATIENCE);
+            }
+            return claim.state() == Future.State.SUCCESS && claim.resultNow();
+        }
+
+        /** The claims go out beside the reads of the commits' files. */
+        private List<Optional<Evidence>> read(List<Turn> next, List<Key> keys) {
             SourceSnapshot position = Objects.requireNonNull(
                     Objects.requireNonNull(state.following()).position());
             return scheduler.map(IntStream.range(0, next.size()).boxed().toList(), STEPS_READ_AT_ONCE, i -> {
+                Consumer<Difference> beginClaim = difference -> {
+                    var _ = claim(recorded.paths(), keys.get(i), difference);
+                };
                 Optional<Evidence> read = reader.hurried()
                         .read(
                                 i == 0 ? position : next.get(i - 1).snapshot(),
-                                next.get(i).snapshot());
+                                next.get(i).snapshot(),
+                                beginClaim);
+                read.map(Evidence::difference).ifPresent(beginClaim);
                 read.ifPresent(evidence -> evidence.newFiles().forEach(onNewFile));
                 return read;
             });

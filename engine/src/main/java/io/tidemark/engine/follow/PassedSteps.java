@@ -8,9 +8,12 @@ import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.SourceSnapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,14 +22,19 @@ import org.jspecify.annotations.Nullable;
  * that its new files must come in the reads' order, which is by their commits, and within one by their locations.
  *
  * @param before the snapshot that the turn follows; null for a table's first
+ * @param ways tell that order if the source does not
  */
 record PassedSteps(
-        SourceHead head, SourceReader reader, @Nullable SourceSnapshot before, Turn turn) {
+        SourceHead head,
+        SourceReader reader,
+        @Nullable SourceSnapshot before,
+        Turn turn,
+        Function<SnapshotInstants.Next, Optional<NameClaims.Way>> ways) {
     /** @param turn with the reads' name only if the files have their order */
     record Ordered(Turn turn, List<SourceFile> files) {}
 
     /** Whether reads may have given the turn a name by other steps, and would have got the same values. */
-    private boolean mayBeNamed() {
+    boolean mayBeNamed() {
         return turn.distance() == SnapshotInstants.ANEW
                 && before != null
                 && head.sequenceOf(before) > 0
@@ -48,21 +56,37 @@ record PassedSteps(
                 ? Map.of()
                 : reader.addedAfter(head.sequenceOf(before), turn.snapshot().listing());
         if (!oneCommit && !data.stream().map(SourceFile::location).allMatch(commitOf::containsKey)) {
-            return new Ordered(turn, added);
+            commitOf = new HashMap<>();
+            Optional<NameClaims.Way> way = wayOfReads();
+            for (SourceFile file : data) {
+                if (!(way.flatMap(found -> found.stepOf(file.location())).orElse(null) instanceof Long step)) {
+                    return new Ordered(turn, added);
+                }
+                commitOf.put(file.location(), step);
+            }
         }
-        return new Ordered(turn.passing(Math.toIntExact(commits())), inOrder(added, commitOf));
+        return new Ordered(named(), inOrder(added, commitOf));
     }
 
-    /** For files that come one by one. If there are more than {@code most}, they are passed on as they are. */
+    private Optional<NameClaims.Way> wayOfReads() {
+        return ways.apply(named().next());
+    }
+
+    private Turn named() {
+        return turn.passing(Math.toIntExact(commits()));
+    }
+
+    /** For files that come one by one. If there are more than {@code most}, and than a read has held, they are passed on as they are. */
     NewFiles newFiles(long most, Consumer<SourceFile> taker) {
         return new NewFiles(mayBeNamed() ? most : 0, taker);
     }
 
     final class NewFiles {
-        private final long most;
+        private long most;
         private final Consumer<SourceFile> taker;
         private final List<SourceFile> held = new ArrayList<>();
         private long count;
+        private boolean askedReads;
 
         private NewFiles(long most, Consumer<SourceFile> taker) {
             this.most = most;
@@ -71,6 +95,11 @@ record PassedSteps(
 
         void add(SourceFile file) {
             held.add(file);
+            if (count == most && !askedReads && mayBeNamed()) {
+                askedReads = true;
+                // Those are only data files, and a file may have a vector.
+                most += 2L * wayOfReads().map(way -> way.nameByFile().size()).orElse(0);
+            }
             if (++count > most) {
                 held.forEach(taker);
                 held.clear();

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,9 +50,13 @@ final class ReadsAhead {
         return given;
     }
 
-    /** See {@link GivenNames#giveTo}. */
-    SnapshotsFollowed withNames(SnapshotsFollowed change) {
-        return names.giveTo(change, term.state());
+    /** Begins to secure the names of a record's snapshots, and returns the step that waits for that and gives the record. */
+    Supplier<SnapshotsFollowed> beginToName(SnapshotsFollowed change) {
+        TableState state = term.state();
+        return state.header().level() < SnapshotsFollowed.LEVEL_OF_CLAIMS
+                ? () -> names.giveTo(change, term.state())
+                : new RecordedNames(term.scheduler(), new NameClaims(term.node().store(), state.paths()), state, change)
+                        ::await;
     }
 
     /** Whether reads are likely to wait for evidence that the follower has begun to read. */

@@ -10,6 +10,7 @@ import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.change.SnapshotsFollowed;
+import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -100,8 +101,14 @@ final class Recorder {
             List<Evidence> evidence = evidenceOf(head, position(), turns);
             List<Turn> ordered = new ArrayList<>(turns);
             for (int i = 0; i < evidence.size(); i++) {
-                PassedSteps.Ordered step = passed(head, turns, i)
-                        .order(evidence.get(i).difference().added());
+                PassedSteps passed = passed(head, turns, i);
+                if (i > 0 && passed.mayBeNamed()) {
+                    // Its name is counted from the instant of the one before, which only that one's record fixes.
+                    evidence.subList(i, evidence.size()).clear();
+                    break;
+                }
+                PassedSteps.Ordered step =
+                        passed.order(evidence.get(i).difference().added());
                 ordered.set(i, step.turn());
                 evidence.set(i, evidence.get(i).adding(step.files()));
             }
@@ -112,8 +119,9 @@ final class Recorder {
                 return 0;
             }
             expectsObjects = !recording.objects().isEmpty();
+            Supplier<SnapshotsFollowed> named = reads.beginToName(recording.change());
             store(recording.objects());
-            record(recording.change());
+            record(named);
             return recording.change().steps().size();
         }
     }
@@ -123,7 +131,20 @@ final class Recorder {
         SourceSnapshot before = step == 0
                 ? Objects.requireNonNull(term.state().following()).position()
                 : turns.get(step - 1).snapshot();
-        return new PassedSteps(head, readerOf(head), hasTail() ? before : null, turns.get(step));
+        return new PassedSteps(head, readerOf(head), hasTail() ? before : null, turns.get(step), this::wayOfReadsTo);
+    }
+
+    private Optional<NameClaims.Way> wayOfReadsTo(SnapshotInstants.Next next) {
+        TableState state = term.state();
+        if (state.header().level() >= SnapshotsFollowed.LEVEL_OF_CLAIMS) {
+            NameClaims claims = new NameClaims(term.node().store(), state.paths());
+            for (long from : SnapshotInstants.namesOfTheLast(state.snapshots())) {
+                if (claims.wayTo(next, from).orElse(null) instanceof NameClaims.Way way) {
+                    return Optional.of(way);
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     /** Of the first steps, as far as they fit the heap together. */
@@ -234,8 +255,13 @@ final class Recorder {
     }
 
     private void record(SnapshotsFollowed change) {
+        record(reads.beginToName(change));
+    }
+
+    private void record(Supplier<SnapshotsFollowed> named) {
+        SnapshotsFollowed change = named.get();
         lastCheck.run();
-        term.record(reads.withNames(change));
+        term.record(change);
         footers.clear();
         workers.noteProgress().run();
     }

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,18 +50,12 @@ final class ReusedNames {
             head.namesEverReused()
                     .forEach(name -> names.putIfAbsent(name, new Reuse(idOf(name, head), PENDING, PENDING)));
         }
-        if (position.id() != head.current().id() && !head.namesEverReused().isEmpty()) {
-            new Lineage(head, state)
-                    .pending().stream()
-                            .flatMap(turn -> head
-                                    .namesReusedSince(turn.snapshot().id())
-                                    .stream()
-                                    .flatMap(Set::stream))
-                            .forEach(name -> names.merge(
-                                    name,
-                                    new Reuse(idOf(name, head), PENDING, PENDING),
-                                    (old, _) -> new Reuse(old.columnId(), old.noticedAt(), PENDING)));
-        }
+        onTheWay(state, head)
+                .forEach(name -> names.merge(
+                        name,
+                        new Reuse(idOf(name, head), PENDING, PENDING),
+                        (old, _) -> new Reuse(old.columnId(), old.noticedAt(), PENDING)));
+
         // Until the new columns are recorded, the notes on the old ones are needed too.
         for (Column column : state.schema().columns()) {
             if (following.reuseOf(column) instanceof Reuse old
@@ -73,6 +68,17 @@ final class ReusedNames {
             names.put(NEW_COLUMNS, new Reuse(0, PENDING, PENDING));
         }
         record(names);
+    }
+
+    /** Those that meant another column in a snapshot which a table with a position has yet to follow. */
+    static Stream<String> onTheWay(TableState state, SourceHead head) {
+        Lineage lineage = new Lineage(head, state);
+        return lineage.position().id() == head.current().id()
+                        || head.namesEverReused().isEmpty()
+                ? Stream.empty()
+                : lineage.pending().stream()
+                        .flatMap(turn -> head.namesReusedSince(turn.snapshot().id()).stream()
+                                .flatMap(Set::stream));
     }
 
     /** For a table that has reached the head. */

@@ -23,7 +23,10 @@ final class LaggingRead {
         TableState recent = options.ofSource() && named == null
                 ? source.ofSource(options.maxLag(), () -> {})
                 : source.within(options.maxLag());
-        if (named != null && (named > recent.instant() || SnapshotInstants.mayAwaitItsSnapshot(recent, named))) {
+        if (named != null
+                && (named > recent.instant()
+                        || SnapshotInstants.mayAwaitItsSnapshot(recent, named)
+                        || SnapshotInstants.bearerOf(recent, named) != null)) {
             return read.apply(source.freshThrough(named));
         }
         try {

@@ -42,7 +42,7 @@ record RenumberedReads(TableSource source) {
     }
 
     private ReadOptions asRecorded(ReadOptions options, long name) {
-        TableState state = source.known();
+        TableState state = source.freshThrough(name);
         long recorded = SnapshotInstants.resolveRows(state, name);
         state.checkReadable(recorded);
         ReadOptions moved = options.at() instanceof Long at && at == name ? options.withAt(recorded) : options;
@@ -56,7 +56,7 @@ record RenumberedReads(TableSource source) {
         if (!isRenumbered(failure, name)) {
             return failure;
         }
-        TableState state = source.known();
+        TableState state = source.freshThrough(name);
         state.checkReadable(SnapshotInstants.resolveRows(state, name));
         return LatestRead.failure(failure);
     }

@@ -71,6 +71,21 @@ public record TablePaths(String tableId) implements Origin {
         return root() + "ages/";
     }
 
+    /** For a followed table: which of its source's snapshots each instant was given to. */
+    public String names() {
+        return root() + "names/";
+    }
+
+    /** These sort by instant. */
+    public String claimOf(long name) {
+        return names() + String.format(Locale.ROOT, "%019d", name);
+    }
+
+    public OptionalLong nameClaimedBy(String location) {
+        String name = location.startsWith(names()) ? location.substring(names().length()) : "";
+        return name.matches("[0-8][0-9]{18}") ? OptionalLong.of(Long.parseLong(name)) : OptionalLong.empty();
+    }
+
     /** The start of every name that is written under one pin, before it gets its {@link HashPrefix} tag. */
     public String workPrefix(long pin) {
         return work() + pin + "-";

@@ -309,7 +309,7 @@ record ReadRoutes(Server server, Scheduler scheduler, IndexUse use, TimeTravel t
                 target, request.integer("at", 0), FollowRoutes.snapshotId(request), Optional.empty(), Optional.empty());
         TableState table = server.table(Paths.table(exchange));
         ReadMemory.reserveVerify(exchange, table);
-        at.ifPresent(server.source(table)::awaitRecord);
+        at.ifPresent(server.source(table)::awaitRecordToRead);
         Verification found = read(
                 target,
                 at.map(ReadOptions.LATEST::withAt).orElse(ReadOptions.LATEST),

@@ -39,6 +39,7 @@ import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.log.numbered.SlotCopies;
 import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -375,8 +376,15 @@ public final class Oracle implements StoreWatcher {
                 .filter(location -> !location.startsWith(state().paths().released()))
                 .filter(location -> !noteOfAges.contains(location))
                 .filter(location -> !isStatisticsOfItsFiles(location))
+                .filter(location -> !isClaimOfARetainedName(location))
                 .filter(location -> !RowCopies.isOfALiveFile(state(), location))
                 .toList();
+    }
+
+    private boolean isClaimOfARetainedName(String location) {
+        return !state().header().dropped()
+                && state().paths().nameClaimedBy(location).stream()
+                        .anyMatch(name -> !SnapshotInstants.isSpent(state(), name));
     }
 
     private boolean isStatisticsOfItsFiles(String location) {

@@ -17,7 +17,7 @@ final class UnrecordedMutations {
                             "name-without-past",
                             "A name stands for its snapshot though the source has expired the steps to it",
                             "Let it expire",
-                            new Edit("PassedSteps", "turn.passing(Math.toIntExact(commits()))", "turn"))
+                            new Edit("PassedSteps", "new Ordered(named(),", "new Ordered(turn,"))
                     .shownBy(LOST_PAST),
             new Mutation(
                             "name-order",
@@ -58,15 +58,55 @@ final class UnrecordedMutations {
                     .shownBy(PASSED),
             new Mutation(
                             "name-read-once",
-                            "A read names a snapshot only if the sequencer has given that name to no other",
-                            "Ignore its answer",
-                            new Edit("Overlay", "|| given.resultNow()", "|| true"))
+                            "A read names a snapshot only if that has the stored claim of the name",
+                            "Ignore whose it is",
+                            new Edit("Overlay", "SUCCESS && claim.resultNow()", "SUCCESS"))
                     .shownBy(RESTORED),
+            new Mutation(
+                            "name-silence",
+                            "A read takes no failed or slow claim for a given one",
+                            "Go on without it",
+                            new Edit(
+                                    "Overlay",
+                                    "== Future.State.SUCCESS && claim.resultNow()",
+                                    "!= Future.State.SUCCESS || claim.resultNow()"))
+                    .shownBy(RESTORED),
+            new Mutation(
+                            "name-former-claim",
+                            "A former name stands only for the snapshot that has its claim",
+                            "Let it stand for any that comes to it",
+                            new Edit("SourceView", "bearer.checksum() != 0", "false"))
+                    .shownBy(RESTORED),
+            new Mutation(
+                            "name-stored-order",
+                            "The claims tell the order of files that the source has forgotten",
+                            "Let such a name expire",
+                            new Edit("PassedSteps", "ways.apply(named().next())", "Optional.empty()"))
+                    .shownBy(LOST_PAST),
+            new Mutation(
+                            "name-late-claim",
+                            "A claim counts only if cleanup cannot have deleted an earlier one",
+                            "Trust the put",
+                            new Edit("Overlay", "fresh.get().horizon() <= key.name", "true"))
+                    .shownBy("UnrecordedSnapshotsTest#aClaimThatLands*"),
+            new Mutation(
+                            "name-kept-claim",
+                            "A claim is kept for as long as its name can be read",
+                            "Delete it at once",
+                            new Edit(
+                                    "SnapshotInstants",
+                                    "resolveRows(state, name) < state.horizon() && !mayAwaitItsSnapshot(state, name)",
+                                    "true"),
+                            new Edit(
+                                    "Cleanup",
+                                    "state.paths().claimOf(state.horizon())",
+                                    "state.paths().claimOf(Long.MAX_VALUE)"))
+                    .shownBy("UnrecordedSnapshotsTest#claimsGo*"),
             new Mutation(
                             "name-recorded-once",
                             "The follower records no snapshot under a name that a read has given to another",
                             "Record it there",
-                            new Edit("GivenNames", "given ? step : step.unnamed()", "step"))
+                            new Edit("RecordedNames", "given < claims.size()", "false"))
                     .shownBy(RESTORED),
             new Mutation(
                             "name-past-expiry",

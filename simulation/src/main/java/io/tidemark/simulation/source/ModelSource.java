@@ -3,7 +3,6 @@ package io.tidemark.simulation.source;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
-import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourcePart;
@@ -32,7 +31,6 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -139,32 +137,6 @@ public final class ModelSource {
     /** Whether a reader of the source itself could read this snapshot now. */
     public boolean serves(long snapshotId) {
         return retained.get(snapshotId) instanceof Version version && hasFilesOf(version);
-    }
-
-    /**
-     * Whether it no longer tells in which order some files came, up to a snapshot. Iceberg's entries have the numbers of their commits. In
-     * Delta only the versions tell, so it is lost if several files came between two that were followed, and all versions between are deleted.
-     *
-     * @param followed the ids of the snapshots that a table has, in turn
-     */
-    public boolean hasLostOrderOfFiles(List<Long> followed, long lastId) {
-        return delta
-                && followed.stream()
-                        .filter(id -> id <= lastId)
-                        .gather(Gatherers.windowSliding(2))
-                        .anyMatch(pair -> {
-                            List<Long> between = history().stream()
-                                    .filter(id -> pair.getFirst() < id && id < pair.getLast())
-                                    .toList();
-                            List<SourceFile> added = Difference.minus(
-                                    filesOf(pair.getLast()), filesOf(pair.getFirst()), SourceFile::key);
-                            return !between.isEmpty()
-                                    && between.stream().noneMatch(this::serves)
-                                    && added.stream()
-                                                    .filter(SourceFile::holdsRows)
-                                                    .count()
-                                            > 1;
-                        });
     }
 
     public boolean hasRolledBack(long snapshotId) {

@@ -20,7 +20,6 @@ import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
-import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
@@ -30,7 +29,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An analyst whose reads do not wait for the follower. The instant that such a read names must never give other rows. */
@@ -203,15 +201,6 @@ final class UnrecordedReads {
             return true;
         }
         cluster.world().reach(RarePath.NAMED_INSTANT_NEVER_RECORDED);
-        return !now.snapshots().containsKey(instant)
-                && (!source.serves(first.snapshot)
-                        || source.hasLostOrderOfFiles(followedFrom(instant, now), first.snapshot));
-    }
-
-    private List<Long> followedFrom(long instant, TableState now) {
-        return Stream.concat(
-                        Stream.of(oracle.model().snapshotAt(instant)),
-                        now.snapshots().tailMap(instant).values().stream().map(Snapshot::id))
-                .toList();
+        return !now.snapshots().containsKey(instant) && !source.serves(first.snapshot);
     }
 }

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.SourceView;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.FollowCommand;
@@ -32,16 +34,18 @@ import io.tidemark.simulation.source.ModelSources;
 import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.SimulatedProcess;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Naming;
 import io.tidemark.timeline.state.Retention;
-import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -67,6 +71,9 @@ class UnrecordedSnapshotsTest {
     private Worker worker;
     private boolean ofDelta;
     private Settings settings = Settings.DEFAULT;
+    /** What a node's puts of claims meet first. */
+    private final Map<Scheduler, Runnable> beforeClaims = new HashMap<>();
+
     private List<String> nextIds = List.of("a", "b", "c");
 
     @Test
@@ -199,10 +206,17 @@ class UnrecordedSnapshotsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aCommitAfterTheSourceWasRestoredNeverGetsTheInstantOfTheOneThatWasLost(boolean readFirst) {
+    @CsvSource({
+        "true, none",
+        "false, none",
+        "true, ended",
+        "false, ended",
+        "true, refused",
+        "true, stalled",
+        "false, stalled"
+    })
+    void aCommitAfterTheSourceWasRestoredNeverGetsTheInstantOfTheOneThatWasLost(boolean readFirst, String fault) {
         tell(() -> {
-            Turns.Node other = turns.startServer();
             long recorded = state().snapshots().lastKey();
             Runnable restore = writer.backUp();
             append("lost");
@@ -214,12 +228,83 @@ class UnrecordedSnapshotsTest {
                             .orElseThrow()
                     != named);
 
+            if (fault.equals("ended")) {
+                restartServers();
+                source.blind(sequencer.context().scheduler(), BLIND_FOR);
+            }
+            Turns.Node other = turns.startServer();
+            spoilClaims(fault, other, sequencer);
             turns.user().sleep(readFirst ? BLIND_FOR.minusSeconds(8) : BLIND_FOR.multipliedBy(2));
             Reply later = read(other, FRESH);
 
             assertThat(idsIn(later)).containsExactly("a", "b", "c", "later");
             assertThat(later.instant()).isGreaterThan(named);
             assertExpired(named);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"refused, false", "refused, true", "stalled, false", "stalled, true"})
+    void aClaimThatFailsLeavesTheReadToTheFollowerAndOtherReadsTheirInstants(String fault, boolean ofTheFollowerToo) {
+        tell(() -> {
+            append("d");
+            Reply page = read(reader, FRESH.withLimit(3));
+            spoilClaims(fault, reader);
+            spoilClaims(ofTheFollowerToo ? fault : "none", sequencer);
+            awaitFollower();
+            append("e");
+
+            Reply later = read(reader, FRESH);
+
+            assertThat(idsIn(later)).containsExactly("a", "b", "c", "d", "e");
+            assertThat(later.instant()).isLessThanOrEqualTo(state().instant());
+            assertThat(idsIn(read(sequencer, FRESH.withAfter(page.nextPage().orElseThrow()))))
+                    .containsExactly("d");
+        });
+    }
+
+    @Test
+    void aClaimThatLandsAfterCleanupHasTakenAnEarlierOneGivesNoName() {
+        tell(() -> {
+            SimulatedProcess process = (SimulatedProcess) reader.context().scheduler();
+            beforeClaims.put(process, () -> {
+                beforeClaims.clear();
+                process.pause();
+                process.sleep(Duration.ofMillis(1));
+            });
+            append("d");
+            CompletableFuture<Reply> late = turns.user().fork(() -> read(reader, FRESH));
+            turns.user().sleep(Duration.ofSeconds(2));
+            append("e");
+            awaitFollower();
+            expireAllButTheLatest();
+            source.blind(sequencer.context().scheduler(), Duration.ofSeconds(3));
+
+            process.resume();
+
+            assertThat(turns.user().await(late).instant()).isGreaterThanOrEqualTo(state().horizon());
+        });
+    }
+
+    @Test
+    void claimsGoWithTheirInstants() {
+        tell(() -> {
+            append("d");
+            long first = read(reader, FRESH).instant();
+            append("e");
+            long second = read(reader, FRESH).instant();
+            awaitFollower();
+            blindFollower();
+            append("f");
+            long third = read(reader, FRESH).instant();
+
+            expireAllButTheLatest();
+
+            assertThat(state().horizon()).isGreaterThan(first);
+            assertThat(turns.objects().list(state().paths().names(), 10))
+                    .extracting(ObjectInfo::location)
+                    .contains(state().paths().claimOf(third))
+                    .isSubsetOf(state().paths().claimOf(second), state().paths().claimOf(third));
         });
     }
 
@@ -244,8 +329,9 @@ class UnrecordedSnapshotsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void oneWhosePastExpiresUnseenKeepsItsInstantAndPages(boolean allServersEnd) {
+    @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+    void oneWhosePastExpiresUnseenKeepsItsInstantAndPages(boolean allServersEnd, boolean delta) {
+        ofDelta = delta;
         tell(() -> {
             append("gone", "copied");
             writer.deleteByCopying(row -> row[0].equals("gone"));
@@ -257,10 +343,7 @@ class UnrecordedSnapshotsTest {
             long later = read(reader, FRESH).instant();
             source.expireAllBut(2);
             if (allServersEnd) {
-                List.of(reader, sequencer)
-                        .forEach(node -> ((SimulatedProcess) node.context().scheduler()).kill());
-                sequencer = turns.startServer();
-                reader = turns.startServer();
+                restartServers();
             }
             awaitFollower();
 
@@ -297,12 +380,11 @@ class UnrecordedSnapshotsTest {
             Dice dice = turns.world().dice();
             int renumbered = 0;
             for (int round = 0; round < 50; round++) {
-                long before = state().snapshots().lastKey();
                 for (int commit = dice.between(1, 5); commit > 0; commit--) {
                     nextIds = List.of(round + "." + commit, round + "." + commit + "'");
                     writer.step();
                 }
-                renumbered += isRenumberedAndRightAfterAnExpiry(before) ? 1 : 0;
+                renumbered += isRenumberedAndRightAfterAnExpiry() ? 1 : 0;
                 // Names stay behind the clock.
                 turns.user().sleep(Duration.ofSeconds(10));
                 blindFollower();
@@ -311,9 +393,9 @@ class UnrecordedSnapshotsTest {
         });
     }
 
-    private boolean isRenumberedAndRightAfterAnExpiry(long before) {
+    private boolean isRenumberedAndRightAfterAnExpiry() {
         Dice dice = turns.world().dice();
-        long snapshot = source.history().getLast();
+
         List<Reply> replies = new ArrayList<>();
         // A step that is not plain waits for the follower in vain.
         boolean answered = Client.succeeds(() -> {
@@ -324,10 +406,7 @@ class UnrecordedSnapshotsTest {
         });
         source.expireAllBut(dice.between(1, 2));
         awaitFollower();
-        List<Long> followed = state().snapshots().tailMap(before).values().stream()
-                .map(Snapshot::id)
-                .toList();
-        if (!answered || source.hasLostOrderOfFiles(followed, snapshot)) {
+        if (!answered) {
             return false;
         }
         Reply whole = replies.getFirst();
@@ -447,6 +526,31 @@ class UnrecordedSnapshotsTest {
                                 take -> sequencer.server().execute("t", take)));
     }
 
+    private void restartServers() {
+        List.of(reader, sequencer)
+                .forEach(node -> ((SimulatedProcess) node.context().scheduler()).kill());
+        sequencer = turns.startServer();
+        reader = turns.startServer();
+    }
+
+    private void expireAllButTheLatest() {
+        turns.on(sequencer.context(), () -> sequencer.server().execute("t", new Clean(0L, false)));
+    }
+
+    private void spoilClaims(String fault, Turns.Node... nodes) {
+        for (Turns.Node node : nodes) {
+            Scheduler process = node.context().scheduler();
+            beforeClaims.put(process, () -> {
+                if (fault.equals("refused")) {
+                    throw ErrorCode.UNAVAILABLE.error("The store is full");
+                }
+                if (fault.equals("stalled")) {
+                    process.sleep(Duration.ofDays(1));
+                }
+            });
+        }
+    }
+
     private void assertExpired(long instant) {
         assertThatThrownBy(() -> read(reader, FRESH.withAt(instant)))
                 .isInstanceOfSatisfying(
@@ -489,8 +593,19 @@ class UnrecordedSnapshotsTest {
                 .with(settings)
                 // So the blind sequencer keeps the table.
                 .losing(Message.TrySource.class)
-                .adjusting(node -> node.following(
-                        new ModelSources(source, node.scheduler(), turns.world().dice())));
+                .adjusting(node -> node.through(new ForwardingStore(node.store()) {
+                            @Override
+                            public boolean putIfAbsent(String location, byte[] bytes) {
+                                if (location.contains("/names/")) {
+                                    beforeClaims
+                                            .getOrDefault(node.scheduler(), () -> {})
+                                            .run();
+                                }
+                                return super.putIfAbsent(location, bytes);
+                            }
+                        })
+                        .following(new ModelSources(
+                                source, node.scheduler(), turns.world().dice())));
         source = new ModelSource(schema, turns.objects(), turns.world()::nanos);
         if (ofDelta) {
             source.takeDeltasManners();

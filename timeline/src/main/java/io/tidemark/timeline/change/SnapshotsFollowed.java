@@ -50,6 +50,7 @@ public record SnapshotsFollowed(
     public static final int LEVEL_OF_LASTING_TIMES = 5;
     public static final int LEVEL_OF_TAILS = 6;
     public static final int LEVEL_OF_HEADS = 7;
+    public static final int LEVEL_OF_CLAIMS = 7;
 
     public SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) {
         this(steps, vectors, null, null);
@@ -321,7 +322,8 @@ public record SnapshotsFollowed(
                         named,
                         SnapshotInstants.formerNames(draft.snapshots, step.next(), draft.instant),
                         SnapshotInstants.renumberedAt(draft.snapshots, step.next(), draft.instant),
-                        step.interim));
+                        step.interim,
+                        step.naming != null && draft.header.level() >= LEVEL_OF_CLAIMS ? step.naming.checksum() : 0));
         draft.note(
                 Event.Kind.SNAPSHOT,
                 snapshot.operation() + " " + snapshot.id(),

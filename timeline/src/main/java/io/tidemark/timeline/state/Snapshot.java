@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param furtherNames more of those, after several restarts; null for none
  * @param renumberedAt under its former names before this instant, reads may have given its files other ids; 0 for none
  * @param interim it was followed on the way to a later one, and its source may never have shown it as the current one
+ * @param checksum that of its {@link Naming}, if a former name stands for it only by a stored claim; otherwise 0
  */
 public record Snapshot(
         long instant,
@@ -31,12 +32,13 @@ public record Snapshot(
         @Since(6) long formerName,
         @Since(6) @Nullable List<Long> furtherNames,
         @Since(6) long renumberedAt,
-        @Since(7) boolean interim) {
+        @Since(7) boolean interim,
+        @Since(7) long checksum) {
     private static final Map<String, String> UNRECORDED = Map.of("recorded", "false");
 
     public Snapshot(
             long instant, long id, long parentId, long timeMillis, long lastWrite, Map<String, String> summary) {
-        this(instant, id, parentId, timeMillis, lastWrite, summary, false, List.of(), 0, false);
+        this(instant, id, parentId, timeMillis, lastWrite, summary, false, List.of(), 0, false, 0);
     }
 
     public Snapshot(
@@ -49,7 +51,8 @@ public record Snapshot(
             boolean named,
             List<Long> formerNames,
             long renumberedAt,
-            boolean interim) {
+            boolean interim,
+            long checksum) {
         this(
                 instant,
                 id,
@@ -61,7 +64,8 @@ public record Snapshot(
                 formerNames.isEmpty() ? 0 : formerNames.getFirst(),
                 formerNames.size() < 2 ? null : List.copyOf(formerNames.subList(1, formerNames.size())),
                 renumberedAt,
-                interim);
+                interim,
+                formerNames.isEmpty() ? 0 : checksum);
     }
 
     public Snapshot {
@@ -82,7 +86,8 @@ public record Snapshot(
                 formerName,
                 furtherNames,
                 renumberedAt,
-                interim);
+                interim,
+                checksum);
     }
 
     /** The latest first. */

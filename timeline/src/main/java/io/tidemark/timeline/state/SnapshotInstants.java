@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * read can name it.
  *
  * <p>Instants lie in blocks. The even ones in the first half of a block are <em>names</em>. After a {@linkplain Snapshot#named named}
- * snapshot, the one that is n commits later has a name in the nth block from there, up to a <em>reach</em>. Three rules keep a name
+ * snapshot, the one that is n commits later has a name in the nth block from there, up to a <em>reach</em>. Four rules keep a name
  * from standing for two things:
  *
  * <ol>
@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A snapshot that cannot be recorded at its name goes beyond the reach. If other records, or a restart, have merely passed the
  *       name, it still stands for that snapshot. If the follower has {@linkplain Naming#passed passed steps}, it stands for its rows.
  *   <li>Any other name that no snapshot has taken is expired.
+ *   <li>Two snapshots of a source that was put back to a backup may come to the same name. It belongs to the one that has the stored claim.
  * </ol>
  */
 public final class SnapshotInstants {
@@ -59,6 +60,11 @@ public final class SnapshotInstants {
         public boolean isRenumbered() {
             return naming != null && naming.passed() > 0;
         }
+
+        /** Whether it is to be recorded at the very instant that reads would give it. */
+        public boolean takesItsName() {
+            return !isRenumbered() && !(naming != null && naming.unclaimed());
+        }
     }
 
     /** Where a snapshot goes. */
@@ -79,7 +85,7 @@ public final class SnapshotInstants {
         long free = used + 1;
         if (last != null && last.getValue().named()) {
             long name = nameAfter(last.getKey(), next, timeMillis).orElse(0);
-            if (name > used && !next.isRenumbered()) {
+            if (name > used && next.takesItsName()) {
                 return new Place(name, true);
             }
             free = Math.max(free, endOfReach(last.getKey()));
@@ -142,8 +148,13 @@ public final class SnapshotInstants {
         return resolve(state, instant) != resolveRows(state, instant);
     }
 
+    /** Whether no read can use this name any more, so that its claim may go. */
+    public static boolean isSpent(TableState state, long name) {
+        return resolveRows(state, name) < state.horizon() && !mayAwaitItsSnapshot(state, name);
+    }
+
     /** The snapshot that has this former name. */
-    private static @Nullable Snapshot bearerOf(TableState state, long instant) {
+    public static @Nullable Snapshot bearerOf(TableState state, long instant) {
         if (hasFormOfAName(instant)
                 && state.following() != null
                 && !state.snapshots().containsKey(instant)) {

@@ -18,13 +18,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds a followed table's latest state with no write and no worker. It asks the catalog and the log side by side, and lays what
+ * Finds a followed table's latest state with no record and no worker. It asks the catalog and the log side by side, and lays what
  * the log lacks over it. While the table is being read and its source commits, it also looks unasked.
  */
 final class SourceLooks {
@@ -66,7 +67,8 @@ final class SourceLooks {
         this.overlay = new Overlay(
                 node,
                 file -> table.reader().expectDebt(file),
-                names -> table.execute(new FollowCommand.AskForNames(names)).given());
+                names -> table.execute(new FollowCommand.AskForNames(names)),
+                table::fresh);
         this.busyUntilNanos = scheduler.nanoTime();
         this.commitNanos = busyUntilNanos - POLLING_AFTER_A_COMMIT.toNanos();
     }
@@ -80,8 +82,12 @@ final class SourceLooks {
         return newest.getAndSet(null) != null;
     }
 
-    /** Has all that the source and the log had acknowledged before the call. Empty if that needs the follower. */
-    Optional<TableState> fresh() {
+    /**
+     * Has all that the source and the log had acknowledged before the call. Empty if that needs the follower.
+     *
+     * @param ifSlow runs if it goes on waiting for a write, which the follower may do without
+     */
+    Optional<TableState> fresh(Runnable ifSlow) {
         readNanos = scheduler.nanoTime();
         TableState before = table.known();
         CompletableFuture<TableState> confirming = scheduler.fork(table::fresh);
@@ -96,7 +102,10 @@ final class SourceLooks {
                         && !(SnapshotInstants.isKeptAfter(
                                         before, recorded.snapshots().lastKey())
                                 && mayBeLaidOver(recorded, head));
-        Optional<TableState> found = layOver(recorded, overtaken ? look(recorded) : head);
+        Optional<TableState> found = layOver(recorded, overtaken ? look(recorded) : head, () -> {
+            ifSlow.run();
+            return true;
+        });
         pollWhileBusy();
         return found;
     }
@@ -140,7 +149,11 @@ final class SourceLooks {
     }
 
     private Optional<TableState> layOver(TableState recorded, SourceHead head) {
-        Optional<TableState> found = overlay.on(recorded, head);
+        return layOver(recorded, head, () -> false);
+    }
+
+    private Optional<TableState> layOver(TableState recorded, SourceHead head, BooleanSupplier goesOnWaiting) {
+        Optional<TableState> found = overlay.on(recorded, head, goesOnWaiting);
         found.ifPresent(state -> note(new Seen(head, recorded.instant(), state)));
         return found;
     }

@@ -8,11 +8,13 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.command.FollowCommand.GoOnCatchingUp;
 import io.tidemark.engine.follow.Follower;
+import io.tidemark.engine.follow.NameClaims;
 import io.tidemark.engine.follow.Overlay;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.SourceHeads;
 import io.tidemark.timeline.state.SourceName;
@@ -69,6 +71,9 @@ public final class SourceView {
 
     /** By instant, the last states that catching up or a look has reached. */
     private final NavigableMap<Long, Reached> reachedAt = new ConcurrentSkipListMap<>();
+
+    /** By former name, the checksum that its claim has. */
+    private final NavigableMap<Long, Long> givenNames = new ConcurrentSkipListMap<>();
 
     private final AtomicReference<@Nullable Reached> lastReached = new AtomicReference<>();
 
@@ -130,6 +135,24 @@ public final class SourceView {
 
     /** See {@link TableSource#freshThrough}. */
     TableState freshThrough(long instant) {
+        return ifGiven(instant, findThrough(instant));
+    }
+
+    /** Throws {@code expired} if the state would take the instant for a snapshot that reads have not given it to. */
+    private TableState ifGiven(long instant, TableState state) {
+        if (SnapshotInstants.bearerOf(state, instant) instanceof Snapshot bearer
+                && bearer.checksum() != 0
+                && !Objects.equals(givenNames.get(instant), bearer.checksum())) {
+            new NameClaims(host.node().store(), state.paths()).requireGivenTo(bearer, instant);
+            givenNames.put(instant, bearer.checksum());
+            if (givenNames.size() > MOST_INSTANTS_REMEMBERED) {
+                givenNames.pollFirstEntry();
+            }
+        }
+        return state;
+    }
+
+    private TableState findThrough(long instant) {
         TableState recorded = table.fresh();
         if (!SnapshotInstants.mayAwaitItsSnapshot(recorded, instant)) {
             return recorded;
@@ -149,6 +172,12 @@ public final class SourceView {
                 && SnapshotInstants.mayAwaitItsSnapshot(table.fresh(), instant)) {
             catchUp();
         }
+    }
+
+    /** The same, for work that then reads the log's state at that instant. */
+    public void awaitRecordToRead(long instant) {
+        awaitRecord(instant);
+        var unused = freshThrough(instant);
     }
 
     /** Whether the log has the instant, or gets it in a moment. */
@@ -177,9 +206,11 @@ public final class SourceView {
     /** For an instant that has just been read. */
     TableState stateWith(long instant) {
         TableState recorded = table.known();
-        return SnapshotInstants.mayAwaitItsSnapshot(recorded, instant)
-                ? looks.withNamed(recorded, instant).orElseGet(() -> freshThrough(instant))
-                : recorded;
+        return ifGiven(
+                instant,
+                SnapshotInstants.mayAwaitItsSnapshot(recorded, instant)
+                        ? looks.withNamed(recorded, instant).orElseGet(() -> findThrough(instant))
+                        : recorded);
     }
 
     private CompletableFuture<TableState> beginInTurn() {
@@ -198,15 +229,16 @@ public final class SourceView {
         if (!Overlay.mayServe(known) || !audit.doubts().areRight(known, known.instant())) {
             return scheduler.fork(() -> afterFollower(catchUps.next()));
         }
+        CompletableFuture<Boolean> slow = new CompletableFuture<>();
         CompletableFuture<Optional<TableState>> own =
-                scheduler.fork(() -> SourceLooks.attempt(() -> lookUnlessWrong(known)));
-        return scheduler.fork(() -> ownOrFollowers(own, start));
+                scheduler.fork(() -> SourceLooks.attempt(() -> lookUnlessWrong(known, () -> slow.complete(true))));
+        return scheduler.fork(() -> ownOrFollowers(own, slow, start));
     }
 
-    private Optional<TableState> lookUnlessWrong(TableState known) {
+    private Optional<TableState> lookUnlessWrong(TableState known, Runnable ifSlow) {
         Optional<OverwriteChecks> checks = audit.overwriteChecksOf(known);
         Optional<CompletableFuture<?>> begun = checks.map(each -> each.beginIfDue(known));
-        Optional<TableState> found = looks.fresh();
+        Optional<TableState> found = looks.fresh(ifSlow);
         checks.ifPresent(each -> each.awaitCheck(begun.orElseThrow()));
         // The look may have gone to a name that the table has given up since.
         return found.filter(state -> sourceOf(state).equals(sourceOf(known)))
@@ -217,16 +249,17 @@ public final class SourceView {
         return Objects.requireNonNull(state.following()).source();
     }
 
-    private TableState ownOrFollowers(CompletableFuture<Optional<TableState>> own, Moment start) {
+    private TableState ownOrFollowers(
+            CompletableFuture<Optional<TableState>> own, CompletableFuture<Boolean> slow, Moment start) {
         CompletableFuture<TableState> succeeded = new CompletableFuture<>();
         var unused = own.thenAccept(found -> found.ifPresent(succeeded::complete));
-        if (scheduler.awaitDone(own, HEAD_START_OF_A_LOOK)
-                && scheduler.await(own).orElse(null) instanceof TableState state) {
+        scheduler.awaitDone(CompletableFuture.anyOf(own, slow), HEAD_START_OF_A_LOOK);
+        if (own.isDone() && scheduler.await(own).orElse(null) instanceof TableState state) {
             return reached(state, start);
         }
         CompletableFuture<Long> followed = catchUps.next();
         scheduler.await(CompletableFuture.anyOf(succeeded, followed).handle((_, _) -> true));
-        if (followed.isCompletedExceptionally()) {
+        if (followed.isCompletedExceptionally() && !slow.isDone()) {
             scheduler.awaitDone(own, Follower.PATIENCE.minus(start.age(scheduler)));
         }
         return succeeded.isDone() ? reached(succeeded.resultNow(), start) : afterFollower(followed);
