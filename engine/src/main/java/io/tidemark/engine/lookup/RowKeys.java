@@ -1,6 +1,7 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.SourceKey;
 import io.tidemark.timeline.state.TableState;
@@ -16,13 +17,18 @@ final class RowKeys {
             return true;
         }
         for (Column part : key) {
-            for (Column column : read) {
-                if (column.id() == part.id()
-                        && !Following.indexed(column).type().equals(part.type())) {
-                    return false;
-                }
+            // The delete log remembers its key for longer than the source may keep that type.
+            if (FieldPaths.withId(state.schema(), part.id())
+                            .filter(now -> hasTypeOf(now, part))
+                            .isEmpty()
+                    || read.stream().anyMatch(column -> column.id() == part.id() && !hasTypeOf(column, part))) {
+                return false;
             }
         }
         return SourceKey.same(key, state.deleteKey());
+    }
+
+    private static boolean hasTypeOf(Column column, Column part) {
+        return Following.indexed(column).type().equals(part.type());
     }
 }
