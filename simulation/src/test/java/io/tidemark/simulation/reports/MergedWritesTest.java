@@ -180,6 +180,28 @@ class MergedWritesTest {
     }
 
     @Test
+    void anUpdateBehindTheBeginningOfADeletionWaitsForItsEnd() {
+        Story.tell(PLAIN, story -> {
+            story.write(row(1, 1L, "new", "LHR"));
+            story.build(Layout.SORTED, "depot");
+            Write update = story.request(setStatus(story, 1, "out"));
+            Hold merge = story.hold(MergedWritesTest::storesMergedRows);
+            CompletableFuture<Long> updated = story.meanwhile(writer -> writer.commit(update));
+            story.reach(merge);
+            Hold record = story.hold(Story.PUT_OF_A_SLOT);
+            Question lhr = Question.of(PLAIN, story.state().index("depot"), Condition.equalTo("LHR"));
+            CompletableFuture<Long> deleted = story.meanwhile(owner -> owner.deleteWhere("lhr", lhr));
+            story.reach(record);
+            merge.release();
+            story.client.process().sleep(Duration.ofMillis(200));
+            record.release();
+
+            assertThat(story.outcomeOf(updated)).isGreaterThan(story.outcomeOf(deleted));
+            assertThat(rows(story)).containsExactly(Arrays.asList(1, null, "out"));
+        });
+    }
+
+    @Test
     void anUpdateBringsBackNoValueThatADeletionHasTaken() {
         updateBesideADeletion(false);
     }
