@@ -36,3 +36,5 @@ It is the only thing that a backup writes in the cluster. On a full store it doe
 | **Check on the way** | Taken. One read serves the check and the copy, and an upload is finished only if it passes. So all that lies in a backup has been checked, and a cut run loses nothing. |
 
 Flat columns are held to their checksums and seals with no decoding. The price is that a bucket no longer copies by itself.
+
+A first backup of 286 MiB from folder to folder took 0.39, 0.34, 0.30 and 0.27 s in 0.6.0, and 0.57, 0.48 and 0.35 s with the checks, on four cores of a busy machine. Checking 0.6.0's backup of it took 0.5 s, and replaced the one file that we had damaged. Between buckets the cost has not been measured.

@@ -72,9 +72,7 @@ class RottenBackupTest {
         cluster().backUp(sound);
         ObjectStore old = copyOf(sound, new MemoryStore());
         old.delete(locationsIn(old, "witness/@backups/"));
-        List<String> objects = objectsOfTables(old).stream()
-                .filter(object -> !kindOf(object).equals("released"))
-                .toList();
+        List<String> objects = objectsOfTables(old);
         objects.forEach(object -> old.put(object, flipped(old.get(object))));
 
         assertThat(cluster().backUp(old).copiedObjects()).isEqualTo(objects.size());

@@ -3,6 +3,7 @@ package io.tidemark.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.SystemScheduler;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BackupTrailTest {
@@ -35,6 +36,23 @@ class BackupTrailTest {
             run(cluster, backup, start);
 
             assertThat(new Eras(backup, scheduler).join().firstInstant()).isGreaterThan(start + (1L << 35));
+        }
+    }
+
+    @Test
+    void itsStoredNamesStayReadable() {
+        backup.put("witness/@backups/steps/7000/999999999996", new byte[0]);
+        backup.put("witness/@backups/restarts/0-5-7000", new byte[0]);
+        cluster.put("witness/@backups/steps/7000/999999999997", new byte[0]);
+
+        assertThat(new BackupTrail(cluster, backup, 7000).showsALoss()).isTrue();
+        cluster.put("witness/@backups/steps/7000/999999999996", new byte[0]);
+        assertThat(new BackupTrail(cluster, backup, 7000).showsALoss()).isFalse();
+        try (SystemScheduler scheduler = new SystemScheduler()) {
+            Era era = new Eras(backup, scheduler).join();
+            assertThat(Restarts.of(backup, era))
+                    .isEqualTo(new Restarts(
+                            era.firstInstant(), List.of(new Restarts.Restart(0, 5, 7000, era.firstInstant()))));
         }
     }
 

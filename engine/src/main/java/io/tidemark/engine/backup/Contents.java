@@ -5,6 +5,7 @@ import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,7 +23,7 @@ final class Contents {
     static Set<String> of(TableState state) {
         state.requireListable(
                 OBJECTS_PER_FILE * state.files().matching(IN_STORE).count());
-        return described(state).flatMap(NamedObject::locations).collect(Collectors.toSet());
+        return described(state).flatMap(NamedObject::locations).collect(Collectors.toCollection(HashSet::new));
     }
 
     static Stream<NamedObject> described(TableState state) {

@@ -40,6 +40,11 @@ record ReleasedLists(Copier copier, TablePaths paths, Mirror mirror) {
         return outcome.sound().size() == mirror.added().size();
     }
 
+    /** Those that the backup has, and goes on needing. */
+    Stream<String> keptLists() {
+        return mirror.kept().stream().filter(this::isList);
+    }
+
     Stream<String> held() {
         return Stream.concat(mirror.kept().stream(), mirror.gone().stream());
     }

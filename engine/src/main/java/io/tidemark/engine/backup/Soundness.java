@@ -68,6 +68,10 @@ final class Soundness implements Copier.Check {
     @Override
     public void require(ObjectInfo object, ObjectStore bytes) {
         List<NamedObject> all = byLocation.getOrDefault(object.location(), List.of());
+        if (all.isEmpty()) {
+            // No state names a list of replaced files.
+            requireSealed(object, bytes);
+        }
         List<NamedObject> vital =
                 all.stream().filter(named -> named.isIrreplaceableIn(state)).toList();
         Storage reader = new Reader(scheduler, bytes, new ReadCache(scheduler, 0));

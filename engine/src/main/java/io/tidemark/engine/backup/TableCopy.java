@@ -123,6 +123,9 @@ final class TableCopy {
         boolean listsAreOfTheState = dropped || released.areStillAll();
 
         Set<String> wanted = Contents.of(head.state());
+        if (!dropped) {
+            released.keptLists().forEach(wanted::add);
+        }
         Set<String> unsound = rottenAmong(wanted, before, head, heldSlot);
         List<ObjectInfo> lacking = lacking(wanted, without(unsound, before));
         Copier.Outcome copied = copier.copy(lacking, new Soundness(head.state(), lacking, copier.scheduler));
