@@ -13,9 +13,9 @@ import io.tidemark.engine.lookup.Probe;
 import io.tidemark.engine.lookup.ReadWorkers;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
+import io.tidemark.engine.plan.FileCondition;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
-import io.tidemark.format.run.IndexTerms;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.Index;
@@ -48,12 +48,11 @@ final class Candidates implements TableSource, ReadWorkers {
 
     /** The ids of the files that have yet to be searched, in order. */
     Stream<Long> below(long endId) {
-        IndexTerms terms = deletion.condition().keys().terms();
+        FileCondition test = new FileCondition(deletion.condition().keys().terms(), ranges);
         return probe().flatMap(probe -> find(probe, endId))
                 .map(indexed -> indexed.entries().keySet().stream())
                 .orElseGet(() -> state.retainedFiles(deletion.searchedBelow(), endId)
-                        .filter(file -> !file.removed()
-                                && FindMatches.byPath(file, terms, ranges).orElse(true))
+                        .filter(file -> !file.removed() && test.byPath(file.source()) != FileCondition.Rows.NONE)
                         .map(DataFile::id));
     }
 

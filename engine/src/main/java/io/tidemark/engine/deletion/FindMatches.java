@@ -7,18 +7,19 @@ import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.lookup.KeyRanges;
 import io.tidemark.engine.lookup.UnreadableValues;
+import io.tidemark.engine.plan.FileCondition;
+import io.tidemark.engine.plan.FileCondition.Rows;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.StorageTask;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.key.KeyBatchBuilder;
 import io.tidemark.format.key.KeyBuffer;
-import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.parquet.ParquetReader;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.schema.Values;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.format.vector.VectorPack;
 import io.tidemark.store.Slice;
@@ -28,7 +29,6 @@ import io.tidemark.timeline.state.RowCondition;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
@@ -64,42 +64,25 @@ public record FindMatches(RowCondition condition, List<DataFile> files, Output o
         return found;
     }
 
-    /** Whether all the file's rows match or none does, if its path gives their value. */
-    static Optional<Boolean> byPath(DataFile file, IndexTerms terms, KeyRanges ranges) {
-        return terms.leadingColumns().stream()
-                .findFirst()
-                .flatMap(column -> Optional.ofNullable(
-                                file.source().binding().constants().get(column.id()))
-                        .map(text -> terms.encoder().encode(new Object[] {Values.parse(column.type(), text)}))
-                        .map(key -> ranges.contains(key, 0, key.length)));
-    }
-
-    /** As {@link #byPath}. Other writers' statistics have been false, and bounds say nothing of null. */
-    private static Optional<Boolean> byOwnBounds(Storage node, DataFile file, IndexTerms terms, KeyRanges ranges) {
-        byte[] nullKey = terms.encoder().isNull().from();
-        if (file.source().outsideStore()
-                || terms.leadingColumns().isEmpty()
-                || ranges.contains(nullKey, 0, nullKey.length)) {
-            return Optional.empty();
+    /** Confirming another writer's bounds would cost as much as the search. */
+    private static Rows unread(Storage node, ParquetSource file, FileCondition test) {
+        Rows byPath = test.byPath(file);
+        if (byPath != Rows.SOME
+                || file.outsideStore()
+                || !(test.boundedColumn().orElse(null) instanceof Column column)) {
+            return byPath;
         }
-        Column column = terms.leadingColumns().getFirst();
-        if (!(node.parquet().boundsByOwnWriter(file.source(), List.of(column)).get(column.id())
-                instanceof KeyRange bounds)) {
-            return Optional.empty();
-        }
-        if (!ranges.overlap(bounds)) {
-            return Optional.of(false);
-        }
-        boolean enclosed = ranges.enclose(bounds) && node.parquet().hasNoNulls(file.source(), column);
-        return enclosed ? Optional.of(true) : Optional.empty();
+        return test.byBounds(
+                node.parquet().boundsByOwnWriter(file, List.of(column)).get(column.id()),
+                () -> node.parquet().hasNoNulls(file, column));
     }
 
     private RoaringBitmap matchesIn(Storage node, DataFile file, KeyRanges ranges) {
         node.scheduler().giveWay();
         IndexTerms terms = condition.keys().terms();
-        Optional<Boolean> all = byPath(file, terms, ranges).or(() -> byOwnBounds(node, file, terms, ranges));
-        if (all.isPresent()) {
-            return RoaringBitmap.bitmapOfRange(0, all.get() ? file.rows() : 0);
+        Rows unread = unread(node, file.source(), new FileCondition(terms, ranges));
+        if (unread != Rows.SOME) {
+            return RoaringBitmap.bitmapOfRange(0, unread == Rows.ALL ? file.rows() : 0);
         }
         RoaringBitmap rows = new RoaringBitmap();
         KeyVisitor noting = (position, bytes, start, end) -> {

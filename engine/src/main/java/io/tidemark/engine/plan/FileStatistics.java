@@ -14,23 +14,19 @@ import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rules files out by the least and greatest value of a column. The first plan that needs them has workers read the footers of
+ * The least and greatest value of each column, as files' footers give them. The first plan that needs them has workers read the footers of
  * a block of file ids, and stores the result for every server. So neither a commit nor the table's state carries any.
  */
 public final class FileStatistics {
@@ -55,46 +51,38 @@ public final class FileStatistics {
         this.blockFiles = context.settings().boundsFiles();
     }
 
-    /** Those of the state's files that may have a value in one of the ranges, which must not overlap or hold null. */
-    public Set<Long> admitting(Collection<Long> files, Column column, List<KeyRange> ranges) {
-        NavigableMap<byte[], KeyRange> sorted = new TreeMap<>(Arrays::compareUnsigned);
-        ranges.forEach(range -> sorted.put(range.from(), range));
-        return whose(files, column, bounds -> bounds == null || overlaps(bounds, sorted));
-    }
-
-    /** Those of the state's files in which each value is known to be null or in the range. */
-    public Set<Long> within(Collection<Long> files, Column column, KeyRange range) {
-        return whose(files, column, bounds -> bounds != null && range.encloses(bounds));
-    }
-
-    /** The test is given null for a file whose bounds are not known. */
-    private Set<Long> whose(Collection<Long> files, Column column, Predicate<@Nullable KeyRange> test) {
+    /** Those of the state's files whose footers give the condition that answer, which may be false. Nulls are left aside. */
+    public Set<Long> claiming(FileCondition.Rows answer, FileCondition condition, Collection<Long> files) {
+        Set<Long> claiming = new TreeSet<>();
+        if (!(condition.boundedColumn().orElse(null) instanceof Column column)) {
+            return claiming;
+        }
         Map<Long, List<Long>> blocks =
                 files.stream().collect(Collectors.groupingBy(id -> id / blockFiles, TreeMap::new, Collectors.toList()));
-        Set<Long> passed = new TreeSet<>();
         context.scheduler()
                 .map(List.copyOf(blocks.entrySet()), PARALLEL_BLOCKS, block -> {
                     Map<Long, KeyRange> bounds = boundsOf(block.getKey(), column.id());
                     return block.getValue().stream()
-                            .filter(id -> test.test(bounds.get(id)))
+                            .filter(id -> condition.byBounds(bounds.get(id), () -> true) == answer)
                             .toList();
                 })
-                .forEach(passed::addAll);
-        return passed;
+                .forEach(claiming::addAll);
+        return claiming;
+    }
+
+    /** The ids of the files that a stored object tells of, with their bounds or with what confirms those. */
+    public static Set<Long> filesIn(byte[] stored, String location) {
+        return PlanObjects.isOfConfirmations(location)
+                ? ConfirmedBounds.decode(stored, location).keySet()
+                : decode(stored, location).keySet();
     }
 
     /** A stored block's bounds, by file id and column id. */
-    public static Map<Long, Map<Integer, KeyRange>> decode(byte[] stored, String location) {
+    private static Map<Long, Map<Integer, KeyRange>> decode(byte[] stored, String location) {
         ByteBuffer body = ENVELOPE.open(stored, location);
         byte[] bytes = new byte[body.remaining()];
         body.get(bytes);
         return Smile.read(bytes, ReadBounds.Bounds.class).ofFiles();
-    }
-
-    private static boolean overlaps(KeyRange bounds, NavigableMap<byte[], KeyRange> ranges) {
-        Map.Entry<byte[], KeyRange> last = bounds.to() == null ? ranges.lastEntry() : ranges.lowerEntry(bounds.to());
-        return last != null
-                && !(last.getValue().to() instanceof byte[] end && Arrays.compareUnsigned(end, bounds.from()) <= 0);
     }
 
     private Map<Long, KeyRange> boundsOf(long block, int column) {

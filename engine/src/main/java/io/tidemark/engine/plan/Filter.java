@@ -94,6 +94,11 @@ public sealed interface Filter {
             return term.fields().getFirst();
         }
 
+        /** For {@code contains}, only its answer that no row matches holds. */
+        FileCondition ofFiles() {
+            return new FileCondition(term, ranges());
+        }
+
         /** As keys of its term alone. Those of {@code contains} are all but null. */
         public KeyRanges ranges() {
             return KeyRanges.of(

@@ -6,6 +6,7 @@ import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -105,6 +106,15 @@ public final class Plan {
             // The plan is right as it is.
         }
         return new Plan(planner, filter, selection.and(left));
+    }
+
+    /** Those of some files that have a value outside their own bounds in one of these fields, which a client would skip. */
+    public Set<Long> falselyBounded(Collection<Long> files, Collection<Column> fields) {
+        ConfirmedBounds bounds = new ConfirmedBounds(planner.reader(), planner.state());
+        return fields.stream()
+                .filter(field -> !field.inList() && !field.type().nested() && !field.variant())
+                .flatMap(field -> bounds.falseAmong(files, field).stream())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** In id order. If the matches are few, it leaves out the files in which all are dead. */

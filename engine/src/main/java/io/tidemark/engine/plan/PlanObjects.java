@@ -4,6 +4,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.lookup.TableSource;
+import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
@@ -32,6 +33,8 @@ public final class PlanObjects {
 
     private static final Pattern COPY = Pattern.compile("copy-([0-9]{1,18})-([0-9a-f]+)-([0-9]{1,10})-.*");
 
+    private static final String CONFIRMED = "-confirmed-";
+
     private PlanObjects() {}
 
     /** The fingerprint tells it from a copy of that instant in a history that was lost. */
@@ -49,6 +52,15 @@ public final class PlanObjects {
                 .getBytes(StandardCharsets.UTF_8);
         return state.paths().plans() + "bounds-" + files.getFirst().id() + "-"
                 + files.getLast().id() + "-" + files.size() + "-" + UUID.nameUUIDFromBytes(identities);
+    }
+
+    /** Of the bounds of one field in those files. Its name is of the same kind, so it goes when theirs does. */
+    static String confirmations(TableState state, List<DataFile> files, Column field) {
+        return bounds(state, files) + CONFIRMED + field.id();
+    }
+
+    static boolean isOfConfirmations(String location) {
+        return location.contains(CONFIRMED);
     }
 
     /** Of a file's live rows, in today's columns. */

@@ -9,7 +9,7 @@ import io.tidemark.engine.lookup.Matches;
 import io.tidemark.engine.lookup.Probe;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.key.KeyRange;
-import io.tidemark.format.schema.Values;
+import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
@@ -30,17 +30,21 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans a filter at one instant of an own or a followed table: by the values in paths, then by statistics, then through the
- * ready indexes.
+ * Plans a filter at one instant of an own or a followed table: by the values in paths, by bounds that are known to be true, through
+ * the ready indexes, and last by bounds that it must first confirm.
  */
 public final class Planner {
     /** Up to here each alternative is narrowed by all its conditions. */
     private static final int FEW_ALTERNATIVES = 16;
 
+    /** Files that their bounds in a field would rule out, if those were confirmed. */
+    private record Doubt(Column field, Set<Long> files) {}
+
     private final TableReader reader;
     private final TableState state;
     private final long at;
     private final @Nullable Long mostRows;
+    private final ConfirmedBounds confirmed;
     /** For the keys of each probe. */
     private long mostKeyBytes;
 
@@ -55,6 +59,7 @@ public final class Planner {
         this.state = state;
         this.at = at;
         this.mostRows = mostRows;
+        this.confirmed = new ConfirmedBounds(reader, state);
     }
 
     /** @param memory claims the heap for all the keys that the plan may seek, before any is made */
@@ -85,10 +90,8 @@ public final class Planner {
 
     /** Those of the files in which each value is known to be null or to meet the condition, so that no row needs the test. */
     public Set<Long> proving(Filter.Comparison bound, Collection<Long> files) {
-        return !bound.term().plain() || bound.ranges().ranges().isEmpty()
-                ? Set.of()
-                : new FileStatistics(reader, state)
-                        .within(files, bound.field(), bound.ranges().ranges().getFirst());
+        Set<Long> claiming = new FileStatistics(reader, state).claiming(FileCondition.Rows.ALL, bound.ofFiles(), files);
+        return confirmed.trueAmong(claiming, bound.field(), false);
     }
 
     TableReader reader() {
@@ -149,7 +152,8 @@ public final class Planner {
         List<Filter.Comparison> conditions = Filter.comparisonsAmong(terms);
         List<Map.Entry<Index, IndexProbe>> probes = probes(conditions);
         Selection few = among == null ? byRecordKey(probes) : null;
-        Selection selection = byStatistics(conditions, probes, byPath(conditions, few == null ? among : few));
+        List<Doubt> doubts = new ArrayList<>();
+        Selection selection = byStatistics(conditions, probes, byPath(conditions, few == null ? among : few), doubts);
         for (Map.Entry<Index, IndexProbe> probe : probes.subList(few == null ? 0 : 1, probes.size())) {
             if (!isNarrow(selection)) {
                 selection = byIndex(new Probe(probe.getKey(), probe.getValue().condition()), selection);
@@ -160,7 +164,17 @@ public final class Planner {
                 selection = select(term, selection);
             }
         }
-        return selection;
+        // Fetching the rows that an index has counted costs less than reading a column of their files.
+        return selection == null || selection.rows() <= RowFiles.MOST_ROWS ? selection : confirm(doubts, selection);
+    }
+
+    private Selection confirm(List<Doubt> doubts, Selection among) {
+        Set<Long> left = new TreeSet<>(among.files());
+        for (Doubt doubt : doubts) {
+            doubt.files.retainAll(left);
+            left.removeAll(confirmed.trueAmong(doubt.files, doubt.field, true));
+        }
+        return doubts.isEmpty() ? among : both(among, Selection.ofFiles(left));
     }
 
     /** Paths and statistics take a pass over the files, so a large table first asks its record-key index. */
@@ -217,7 +231,10 @@ public final class Planner {
 
     /** A followed table's manifests have statistics already, and an equality on an index needs none. */
     private @Nullable Selection byStatistics(
-            List<Filter.Comparison> conditions, List<Map.Entry<Index, IndexProbe>> probes, @Nullable Selection among) {
+            List<Filter.Comparison> conditions,
+            List<Map.Entry<Index, IndexProbe>> probes,
+            @Nullable Selection among,
+            List<Doubt> doubts) {
         Selection selection = among;
         for (Filter.Comparison condition : conditions) {
             boolean indexed = probes.stream()
@@ -225,15 +242,18 @@ public final class Planner {
                     .anyMatch(probe -> probe.isEquality() && probe.answered().contains(condition));
             if (!indexed
                     && state.following() == null
-                    && condition.term().plain()
-                    && !(condition.condition() instanceof Condition.IsNull
-                            || condition.condition() instanceof Condition.Contains)) {
-                Set<Long> admitted = new FileStatistics(reader, state)
-                        .admitting(
-                                filesOf(selection).map(DataFile::id).toList(),
-                                condition.field(),
-                                condition.ranges().ranges());
-                selection = both(selection, Selection.ofFiles(admitted));
+                    && !(condition.condition() instanceof Condition.Contains)
+                    && condition.ofFiles() instanceof FileCondition test
+                    && test.boundedColumn().isPresent()) {
+                Set<Long> files = filesOf(selection).map(DataFile::id).collect(Collectors.toCollection(TreeSet::new));
+                Set<Long> outside = new FileStatistics(reader, state).claiming(FileCondition.Rows.NONE, test, files);
+                Set<Long> ruledOut = confirmed.trueAmong(outside, condition.field(), false);
+                files.removeAll(ruledOut);
+                outside.removeAll(ruledOut);
+                if (!outside.isEmpty()) {
+                    doubts.add(new Doubt(condition.field(), outside));
+                }
+                selection = both(selection, Selection.ofFiles(files));
             }
         }
         return selection;
@@ -244,9 +264,10 @@ public final class Planner {
         Set<Integer> inPaths = PathColumns.of(state.header().properties()).stream()
                 .flatMap(List::stream)
                 .collect(Collectors.toSet());
-        List<Filter.Comparison> onPaths = conditions.stream()
+        List<FileCondition> onPaths = conditions.stream()
                 .filter(condition -> condition.term().plain()
                         && inPaths.contains(condition.field().id()))
+                .map(Filter.Comparison::ofFiles)
                 .toList();
         // A followed table's manifests have its partitions.
         if (onPaths.isEmpty() || state.following() != null) {
@@ -256,21 +277,10 @@ public final class Planner {
         Set<Long> admitted = filesOf(among)
                 .filter(file -> verdicts.computeIfAbsent(
                         file.source().binding().constants(),
-                        constants -> onPaths.stream().allMatch(condition -> admits(condition, constants))))
+                        _ -> onPaths.stream().noneMatch(test -> test.byPath(file.source()) == FileCondition.Rows.NONE)))
                 .map(DataFile::id)
                 .collect(Collectors.toCollection(TreeSet::new));
         return both(among, Selection.ofFiles(admitted));
-    }
-
-    private static boolean admits(Filter.Comparison condition, Map<Integer, String> constants) {
-        String text = constants.get(condition.field().id());
-        if (text == null) {
-            return true;
-        }
-        byte[] key = condition.term().encoder().encode(new Object[] {
-            Values.parse(condition.field().type(), text)
-        });
-        return condition.ranges().contains(key, 0, key.length);
     }
 
     private Stream<DataFile> filesOf(@Nullable Selection selection) {

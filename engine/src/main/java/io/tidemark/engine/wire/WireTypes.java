@@ -48,6 +48,7 @@ import io.tidemark.engine.lookup.FetchRows;
 import io.tidemark.engine.lookup.ListKeptRanges;
 import io.tidemark.engine.lookup.MapPages;
 import io.tidemark.engine.lookup.ProbeHashes;
+import io.tidemark.engine.plan.ConfirmBounds;
 import io.tidemark.engine.plan.ReadBounds;
 import io.tidemark.engine.receipts.ReadReceipts;
 import io.tidemark.engine.repair.ExamineFiles;
@@ -100,7 +101,8 @@ public final class WireTypes implements Smile.Subtypes {
             ListKeptRanges.class,
             EraseCopies.class,
             ProbeHashes.class,
-            ReadBounds.class);
+            ReadBounds.class,
+            ConfirmBounds.class);
 
     private static final List<Class<?>> REQUESTS = List.of(
             Commit.class,

@@ -2,8 +2,10 @@ package io.tidemark.format.parquet;
 
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.parquet.footer.Leaf;
 import io.tidemark.format.parquet.footer.Meaning.Kind;
+import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.format.parquet.read.Projection;
 import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.parquet.value.Conversions;
@@ -15,6 +17,8 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -155,29 +159,88 @@ final class FileBounds {
                 && metadata.getColumn_orders().get(leaf.index()).isSetTYPE_ORDER();
     }
 
-    private static @Nullable KeyRange rangeOf(FileMetaData metadata, Leaf leaf, Column column) {
+    /** What the footer says of a field's values, by the first row of each group. Null stands for no bounds. */
+    static NavigableMap<Integer, @Nullable KeyRange> ofGroups(
+            FileMetaData metadata, Projection projection, Column field) {
+        NavigableMap<Integer, @Nullable KeyRange> claims = new TreeMap<>();
+        for (Projection.Source source : projection.sources()) {
+            Column column = source.column();
+            if (column != null
+                    && column.id() == field.id()
+                    && trusted(metadata, source.leaf())
+                    && !projection.shifts(source.leaf())) {
+                int first = 0;
+                for (RowGroup group : metadata.getRow_groups()) {
+                    claims.put(first, rangeOf(group, source.leaf(), column));
+                    first += Math.toIntExact(group.getNum_rows());
+                }
+            }
+        }
+        return claims;
+    }
 
+    /** Whether each key but null lies within the bounds of its {@linkplain #ofGroups group}. */
+    static boolean enclose(NavigableMap<Integer, @Nullable KeyRange> groups, KeyScan keys, Runnable betweenSteps) {
+        var check = new KeyVisitor() {
+            boolean enclosed = true;
+            int rowsDone;
+            int endOfGroup;
+
+            @Nullable
+            KeyRange bounds;
+
+            @Override
+            public void visit(int position, byte[] bytes, int start, int end) {
+                if (position >= endOfGroup) {
+                    bounds = groups.floorEntry(position).getValue();
+                    endOfGroup = Objects.requireNonNullElse(groups.higherKey(position), Integer.MAX_VALUE);
+                }
+                enclosed &= start == end || bounds == null || bounds.contains(bytes, start, end);
+            }
+        };
+        keys.run(batch -> {
+            betweenSteps.run();
+            batch.forEach(check.rowsDone, check);
+            check.rowsDone += batch.rows();
+        });
+        return check.enclosed;
+    }
+
+    private static @Nullable KeyRange rangeOf(FileMetaData metadata, Leaf leaf, Column column) {
         byte[] least = null;
         byte[] greatest = null;
         for (RowGroup group : metadata.getRow_groups()) {
-            ColumnMetaData chunk = group.getNum_rows() == 0
-                    ? null
-                    : group.getColumns().get(leaf.index()).getMeta_data();
-            Statistics statistics = chunk == null ? null : chunk.getStatistics();
-            if (chunk == null || !FileOutline.mayHoldValue(chunk)) {
-                continue;
-            }
-            byte[] min = statistics == null ? null : keyOf(leaf, column, statistics.getMin_value());
-            byte[] max = statistics == null ? null : keyOf(leaf, column, statistics.getMax_value());
-            if (min == null || max == null || Arrays.compareUnsigned(min, max) > 0) {
+            KeyRange range = rangeOf(group, leaf, column);
+            if (range == null) {
                 return null;
             }
-            least = least == null || Arrays.compareUnsigned(min, least) < 0 ? min : least;
-            greatest = greatest == null || Arrays.compareUnsigned(max, greatest) > 0 ? max : greatest;
+            byte[] end = Objects.requireNonNull(range.to());
+            if (end.length > 0) {
+                byte[] min = range.from();
+                byte[] max = Arrays.copyOf(end, end.length - 1);
+                least = least == null || Arrays.compareUnsigned(min, least) < 0 ? min : least;
+                greatest = greatest == null || Arrays.compareUnsigned(max, greatest) > 0 ? max : greatest;
+            }
         }
         return least == null || greatest == null
                 ? NOTHING
                 : new KeyRange(Arrays.copyOf(least, Math.min(least.length, MOST_BYTES)), above(greatest));
+    }
+
+    /** It ends at the greatest key with a byte added. */
+    private static @Nullable KeyRange rangeOf(RowGroup group, Leaf leaf, Column column) {
+        ColumnMetaData chunk = group.getNum_rows() == 0
+                ? null
+                : group.getColumns().get(leaf.index()).getMeta_data();
+        if (chunk == null || !FileOutline.mayHoldValue(chunk)) {
+            return NOTHING;
+        }
+        Statistics statistics = chunk.getStatistics();
+        byte[] min = statistics == null ? null : keyOf(leaf, column, statistics.getMin_value());
+        byte[] max = statistics == null ? null : keyOf(leaf, column, statistics.getMax_value());
+        return min == null || max == null || Arrays.compareUnsigned(min, max) > 0
+                ? null
+                : new KeyRange(min, KeyRange.exactly(max).to());
     }
 
     static byte @Nullable [] keyOf(Leaf leaf, Column column, byte @Nullable [] bound) {

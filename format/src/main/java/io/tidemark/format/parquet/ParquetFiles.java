@@ -29,6 +29,7 @@ import io.tidemark.format.parquet.read.RowFetch;
 import io.tidemark.format.parquet.write.FileWriter;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
@@ -40,6 +41,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -373,9 +375,19 @@ public final class ParquetFiles {
         return reader(source, footer, end[0], hasCheapSums(source)).fetch(columns, ascendingPositions, room);
     }
 
-    /** By column id, the range of each column's values as encoded keys, where the footer gives one. */
+    /** By column id, the range of each column's values as encoded keys, where the footer gives one. It may not {@linkplain #boundsHold hold}. */
     public Map<Integer, KeyRange> bounds(ParquetSource source, List<Column> columns) {
         return fromFooter(source, columns, (metadata, projection) -> FileBounds.of(metadata, projection, columns));
+    }
+
+    /** Whether each row group's bounds of a field outside lists are true. It reads the field, if it has any. */
+    public boolean boundsHold(ParquetSource source, Column field) {
+        var groups = fromFooter(
+                source,
+                List.of(FieldPaths.asRead(field)),
+                (metadata, projection) -> FileBounds.ofGroups(metadata, projection, field));
+        return groups.values().stream().allMatch(Objects::isNull)
+                || FileBounds.enclose(groups, open(source).keys(List.of(field)), scheduler::betweenSteps);
     }
 
     /** As {@link #bounds}, but empty unless Tidemark wrote the file. */

@@ -1,5 +1,9 @@
 package io.tidemark.iceberg.read;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.FieldPaths;
+import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -22,6 +26,19 @@ record ClientSchemas(Schema today, List<Schema> theirs, Schema stored) {
 
     Stream<NestedField> meaningsOf(String name) {
         return theirs.stream().flatMap(schema -> Stream.ofNullable(find(schema, name)));
+    }
+
+    /** The table's fields that a filter compares with values. */
+    List<Column> comparedBy(JsonNode filter, TableState table) {
+        return filter.findParents("term").stream()
+                .filter(predicate -> PlanRequest.literalsOf(predicate).findAny().isPresent())
+                .flatMap(PlanRequest::namesIn)
+                .distinct()
+                .filter(name -> !name.isEmpty())
+                .flatMap(this::meaningsOf)
+                .flatMap(field -> FieldPaths.withId(table.schema(), field.fieldId()).stream())
+                .distinct()
+                .toList();
     }
 
     boolean meansOnlyFloats(String name) {

@@ -8,6 +8,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.parquet.page.Page;
 import io.tidemark.format.part.Part;
+import io.tidemark.format.schema.Column;
 import io.tidemark.iceberg.follow.IcebergSources;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.StoreFileIO;
@@ -24,10 +25,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -279,6 +283,16 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
                 () -> statistics.falselyBounded(() -> new SourceManifests(
                         planning.context(), state, metadata, overwritten.io(), narrow.filter(pruning))));
         Predicate<Planned> isUnbounded = task -> unbounded.contains(task.file().location());
+        BiFunction<Predicate<Planned>, Integer, List<Planned>> whateverTheirBounds = (wanted, most) -> {
+            Predicate<DataFile> byPartition = meant.byPartitionAlone(certain);
+            return ofSource(
+                    overwritten.io(),
+                    request,
+                    narrow,
+                    Expressions.alwaysTrue(),
+                    wanted.and(mayMatch).and(task -> byPartition.test(task.file())),
+                    most);
+        };
         BiFunction<Expression, Integer, List<Planned>> alsoMatching = (more, most) -> Json.read("plan request", () -> {
             List<Planned> found = new ArrayList<>(ofSource(
                     overwritten.io(),
@@ -288,19 +302,26 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
                     isUnbounded.negate().and(mayMatch),
                     most));
             if (!unbounded.isEmpty()) {
-                Predicate<DataFile> byPartition = meant.byPartitionAlone(certain);
-                found.addAll(ofSource(
-                        overwritten.io(),
-                        request,
-                        narrow,
-                        Expressions.alwaysTrue(),
-                        isUnbounded.and(mayMatch).and(task -> byPartition.test(task.file())),
-                        most));
+                found.addAll(whateverTheirBounds.apply(isUnbounded, most));
             }
             return found;
         });
-        List<Planned> tasks = withRoom(request, narrow, most -> alsoMatching.apply(Expressions.alwaysTrue(), most));
-        overwritten.refuse(scan.snapshot(), tasks.stream().map(Planned::file).toList());
+        List<Column> compared = namesIn(request).comparedBy(new PlanRequest(request).filter(), state);
+        List<Planned> tasks = withRoom(request, narrow, most -> {
+            List<Planned> found = alsoMatching.apply(Expressions.alwaysTrue(), most);
+            if (indexed != null && found.size() < most) {
+                indexed.foundBeside(filesOf(found), compared)
+                        .map(lost -> Json.read(
+                                "plan request", () -> whateverTheirBounds.apply(task -> lost.test(task.file()), most)))
+                        .ifPresent(found::addAll);
+            }
+            return found;
+        });
+        Function<List<Planned>, Set<String>> misleading = page -> indexed == null
+                ? unbounded
+                : Stream.concat(unbounded.stream(), indexed.falselyBounded(filesOf(page), compared))
+                        .collect(Collectors.toSet());
+        overwritten.refuse(scan.snapshot(), filesOf(tasks));
         SourceZeros zeros = new SourceZeros(
                 new DroppedZeros(planning.context(), planning.dialect(), forZeros(request)),
                 sources,
@@ -309,7 +330,7 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
                 metadata,
                 scan);
         if (indexed != null) {
-            List<DataFile> files = tasks.stream().map(Planned::file).toList();
+            List<DataFile> files = filesOf(tasks);
             indexed.keepOnly(files);
             if (request.path("shares").asLong() == 1
                     && indexed.copyRows(metadata, files).orElse(null) instanceof List<IndexedSnapshot.Copy> copies) {
@@ -326,8 +347,13 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
         return new Tasks(
                 tasks.stream().filter(mayMatch).toList(),
                 page -> mender.forPython(
-                        mender.withCopiesOf(unbounded, page, new PlanRequest(request), this::isBoundAsNow), statistics),
+                        mender.withCopiesOf(misleading.apply(page), page, new PlanRequest(request), this::isBoundAsNow),
+                        statistics),
                 () -> zeros.checkFiles(more -> alsoMatching.apply(more, Integer.MAX_VALUE)));
+    }
+
+    private static List<DataFile> filesOf(List<Planned> tasks) {
+        return tasks.stream().map(Planned::file).toList();
     }
 
     /**

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A NaN that a file's statistics hide misleads only a filter on its column, so an appended file is refused for no other read. The same holds for false bounds. */
 final class HiddenNaN {
+    static final String FALSE_IN_THE_FILTER = "its statistics of a column in the filter leave values out";
+
     private HiddenNaN() {}
 
     /** A file has this quirk only if it has no other, and it quotes each such column. */
@@ -16,7 +18,7 @@ final class HiddenNaN {
     }
 
     static boolean isOfFalseBounds(@Nullable String quirk) {
-        return quirk != null && quirk.endsWith("' leave values out");
+        return quirk != null && quirk.endsWith(" leave values out");
     }
 
     static boolean misleads(JsonNode filter, String quirk) {

@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -60,6 +61,9 @@ final class IndexedSnapshot {
 
     /** For more, a search of each manifest's summary would take longer than to read them. */
     private static final int MOST_FILES_TO_SEEK = 10_000;
+
+    /** Beyond that a filter with uncounted matches is a scan, which goes by the source's bounds as any scan of it does. */
+    private static final int MOST_FILES_TO_CONFIRM = 256;
 
     private final Planning planning;
     private final IcebergSources sources;
@@ -149,6 +153,35 @@ final class IndexedSnapshot {
      */
     private boolean isListedTwice(String location) {
         return mirrored.getOrDefault(location, 0) > 1;
+    }
+
+    /**
+     * Picks the files in which an index has found a match, and which the source's bounds have kept out of its plan. Of matches that
+     * are too many to count, it picks those of a few files whose bounds prove false. Empty if there are none.
+     */
+    Optional<Predicate<DataFile>> foundBeside(List<DataFile> planned, List<Column> compared) {
+        Set<String> listed = planned.stream().map(this::locationOf).collect(Collectors.toSet());
+        List<Long> others = plan.candidates().stream()
+                .filter(id -> !listed.contains(locationOf(id)))
+                .toList();
+        Set<String> found = locationsOf(
+                plan.countedRows().isPresent()
+                        ? others.stream()
+                        : plan
+                                .falselyBounded(others.size() <= MOST_FILES_TO_CONFIRM ? others : List.of(), compared)
+                                .stream());
+        return found.isEmpty() ? Optional.empty() : Optional.of(file -> found.contains(locationOf(file)));
+    }
+
+    /** The paths of those in which the client would skip matches by the file's own bounds. */
+    Stream<String> falselyBounded(List<DataFile> handed, List<Column> compared) {
+        Set<String> wanted = handed.stream().map(this::locationOf).collect(Collectors.toSet());
+        List<Long> ids = plan.candidates().stream()
+                .filter(id -> wanted.contains(locationOf(id)))
+                .toList();
+        boolean worthwhile = plan.countedRows().isPresent() || ids.size() <= MOST_FILES_TO_CONFIRM;
+        Set<String> found = locationsOf(plan.falselyBounded(worthwhile ? ids : List.of(), compared).stream());
+        return handed.stream().filter(file -> found.contains(locationOf(file))).map(DataFile::location);
     }
 
     /** Takes in the source's own plan. */

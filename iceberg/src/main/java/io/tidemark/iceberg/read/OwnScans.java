@@ -116,7 +116,10 @@ record OwnScans(Planning planning, CatalogTable table) implements ScanSource {
         }
         List<DataFile> files = plan.files();
         SnapshotFiles ofSnapshot = new SnapshotFiles(planning.context(), table, snapshot, planning.dialect(), Set.of());
-        List<DataFile> misleading = ofSnapshot.misleading(files, request.filter());
+        Set<Long> unbounded = plan.falselyBounded(
+                files.stream().map(DataFile::id).toList(),
+                namesIn(request.json()).comparedBy(request.filter(), state()));
+        List<DataFile> misleading = ofSnapshot.misleading(files, request.filter(), unbounded);
         List<DataFile> inspected = ofSnapshot.asInspectedToday(files).toList();
         Set<Long> copied = Stream.of(
                         misleading,

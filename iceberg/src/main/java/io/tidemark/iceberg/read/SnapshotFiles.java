@@ -132,7 +132,7 @@ final class SnapshotFiles {
     }
 
     /** For all the files of a plan, before its first page. Returns those that the filter needs copies of, and throws if it cannot have them. */
-    List<DataFile> misleading(List<DataFile> files, JsonNode filter) {
+    List<DataFile> misleading(List<DataFile> files, JsonNode filter, Set<Long> falselyBounded) {
         if (filter.findValue("term") == null) {
             return List.of();
         }
@@ -140,6 +140,9 @@ final class SnapshotFiles {
         quirks.entrySet()
                 .removeIf(file -> !HiddenNaN.misleadsOnlyFilters(file.getKey(), file.getValue())
                         || !HiddenNaN.misleads(filter, file.getValue()));
+        files.stream()
+                .filter(file -> falselyBounded.contains(file.id()))
+                .forEach(file -> quirks.putIfAbsent(file.source(), HiddenNaN.FALSE_IN_THE_FILTER));
         List<DataFile> toCopy = Substitutes.ifAffordable(
                 files.stream().filter(file -> HiddenNaN.isOfFalseBounds(quirks.get(file.source()))));
         toCopy.forEach(file -> quirks.remove(file.source()));

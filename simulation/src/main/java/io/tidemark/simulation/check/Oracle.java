@@ -389,7 +389,7 @@ public final class Oracle implements StoreWatcher {
 
     private boolean isStatisticsOfItsFiles(String location) {
         return location.startsWith(state().paths().plans() + "bounds-")
-                && FileStatistics.decode(objects.get(location), location).keySet().stream()
+                && FileStatistics.filesIn(objects.get(location), location).stream()
                         .allMatch(id -> state().files().find(id) != null);
     }
 

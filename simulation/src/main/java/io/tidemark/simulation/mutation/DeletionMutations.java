@@ -49,7 +49,7 @@ final class DeletionMutations {
                     "deletion-nulls",
                     "A file goes unread only if it has no nulls",
                     "Go by its bounds alone",
-                    new Edit("FindMatches", "node.parquet().hasNoNulls(file.source(), column)", "true")));
+                    new Edit("FindMatches", "node.parquet().hasNoNulls(file, column)", "true")));
 
     private DeletionMutations() {}
 }

@@ -5,10 +5,12 @@ import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.KeyRanges;
 import io.tidemark.engine.lookup.MatchFinder;
 import io.tidemark.engine.lookup.Probe;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.engine.plan.FileCondition;
 import io.tidemark.engine.plan.FileCopies;
 import io.tidemark.engine.plan.FileStatistics;
 import io.tidemark.engine.plan.RowFiles;
@@ -16,6 +18,7 @@ import io.tidemark.engine.plan.Selection;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
@@ -37,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -168,7 +172,12 @@ final class Planner {
                 || !probe.index().spec().terms().plain()) {
             return Set.copyOf(files);
         }
-        Set<Long> admitted = new FileStatistics(reader, state).admitting(files, first, ranges);
+        Set<Long> admitted = new TreeSet<>(files);
+        admitted.removeAll(new FileStatistics(reader, state)
+                .claiming(
+                        FileCondition.Rows.NONE,
+                        new FileCondition(IndexTerms.of(List.of(first)), new KeyRanges(ranges)),
+                        files));
         world.reachIf(admitted.size() < files.size(), RarePath.FILE_RULED_OUT_BY_STATISTICS);
         return admitted;
     }
