@@ -135,14 +135,17 @@ public final class MetadataJson {
                         entry.path("snapshot-id").asLong()));
         Map.Entry<Long, Long> before = logged.lowerEntry(fromMillis);
         if (before != null) {
+            // A clock that was put back stamps later snapshots inside the span.
+            long after = logged.floorEntry(toMillis).getValue();
             if (missingList != null) {
                 repeat(json, before.getValue(), fromMillis).put("manifest-list", missingList);
                 if (!logged.containsKey(toMillis)) {
-                    repeat(json, before.getValue(), toMillis);
+                    repeat(json, after, toMillis);
                 }
             }
+            logged.subMap(fromMillis, toMillis).clear();
             logged.put(fromMillis, Long.MAX_VALUE);
-            logged.putIfAbsent(toMillis, before.getValue());
+            logged.put(toMillis, after);
             putLog(json, logged);
             json.put(
                     "last-updated-ms",

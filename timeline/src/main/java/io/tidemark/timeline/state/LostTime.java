@@ -17,12 +17,15 @@ public record LostTime(long fromMillis, long toMillis) {
                 .filter(event -> event.kind() == Event.Kind.RESTORE)
                 .flatMap(restore -> Stream.ofNullable(state.history().lowerEntry(restore.instant()))
                         .map(Map.Entry::getValue)
-                        .flatMap(last -> between(last, restore, PassedTime.recorded(state))
+                        .flatMap(last -> between(last.timeMillis(), restoredBy(restore), PassedTime.recorded(state))
                                 .outsideTheRuns(restarts, restore.instant())));
         long firstKnown =
                 state.history().isEmpty() ? state.horizon() : state.history().firstKey();
-        return Stream.concat(
-                        beforeTheFirstEvent(state).flatMap(lost -> lost.outsideTheRuns(restarts, firstKnown)), retained)
+        return Stream.of(
+                        beforeTheFirstEvent(state).flatMap(lost -> lost.outsideTheRuns(restarts, firstKnown)),
+                        retained,
+                        notYetRecorded(state, restarts))
+                .flatMap(spans -> spans)
                 .toList();
     }
 
@@ -66,10 +69,17 @@ public record LostTime(long fromMillis, long toMillis) {
         return Math.min(event.timeMillis(), event.instant() / 1000);
     }
 
-    private static LostTime between(Event last, Event restore, long passedMillis) {
-        long end = restoredBy(restore);
-        return new LostTime(
-                (passedMillis < end ? Math.max(last.timeMillis(), passedMillis) : last.timeMillis()) + 1, end);
+    /** What a table that has rested since before the last start will record when it wakes. */
+    private static Stream<LostTime> notYetRecorded(TableState state, Restarts restarts) {
+        long start =
+                restarts.all().stream().mapToLong(Restart::toInstant).reduce(restarts.restoredInstant(), Math::max);
+        return Stream.ofNullable(state.instant() < start ? state.history().lastEntry() : null)
+                .flatMap(last -> between(last.getValue().timeMillis(), start / 1000, PassedTime.recorded(state))
+                        .outsideTheRuns(restarts, start));
+    }
+
+    private static LostTime between(long lastEventMillis, long end, long passedMillis) {
+        return new LostTime((passedMillis < end ? Math.max(lastEventMillis, passedMillis) : lastEventMillis) + 1, end);
     }
 
     public boolean includes(long millis) {
