@@ -37,6 +37,7 @@ import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.util.UUIDUtil;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.example.data.simple.SimpleGroup;
@@ -351,6 +352,36 @@ class ManifestReadersTest extends WithJavaCatalog {
         assertThat(IcebergGenerics.read(load("west")).build())
                 .singleElement()
                 .matches(row -> row.getField("v").equals(-0.0));
+    }
+
+    @Test
+    void anIncrementalReadWithDefaultOptionsSwapsNoColumnsAndMissesNoUuid() throws IOException {
+        List<ColumnDefinition> columns =
+                List.of(new ColumnDefinition("a", "long", false), new ColumnDefinition("v", "uuid", false));
+        byte[] high = new byte[16];
+        Arrays.fill(high, (byte) 0xf0);
+        Map<String, String> layouts = Map.of(
+                "by_position", "optional fixed_len_byte_array(16) v (UUID); optional int64 a;",
+                "by_bounds", "optional int64 a = 1; optional fixed_len_byte_array(16) v (UUID) = 2;");
+        for (var layout : layouts.entrySet()) {
+            String name = layout.getKey();
+            cluster.client.createTable(name, columns, List.of(), null);
+            var writer = cluster.client.table(name).writer();
+            writer.write("first", List.<Object[]>of(new Object[] {0L, null})).instantOrThrow();
+            long first = load(name).currentSnapshot().snapshotId();
+            commit(
+                    name,
+                    layout.getValue(),
+                    List.of(
+                            row -> row.append("a", 1L).append("v", Binary.fromConstantByteArray(new byte[16])),
+                            row -> row.append("a", 2L).append("v", Binary.fromConstantByteArray(high))));
+            writer.write("last", List.<Object[]>of(new Object[] {3L, null})).instantOrThrow();
+            assertThat(firstColumn(IcebergGenerics.read(load(name))
+                            .appendsAfter(first)
+                            .where(Expressions.equal("v", UUIDUtil.convert(high)))))
+                    .as(name)
+                    .containsExactly(2L);
+        }
     }
 
     @Test

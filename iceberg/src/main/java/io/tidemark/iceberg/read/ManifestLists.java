@@ -56,11 +56,11 @@ final class ManifestLists {
             Substitutes.ForManifests substitutes,
             List<DataFile> rewritten,
             ListCheck.Listing listing) {
-        static Load of(Storage context, TableState state, Audience audience) {
+        static Load of(Storage context, TableState state, Audience audience, List<Snapshot> withLists) {
             return new Load(
                     audience,
                     mayHaveDeletes(state),
-                    new Substitutes(context, state).forManifestsOf(audience),
+                    new Substitutes(context, state).forManifestsOf(audience, withLists),
                     state.files()
                             .with(FileTrait.WITH_QUIRK)
                             .filter(file -> !file.visibleAt(state.instant()))
@@ -97,7 +97,7 @@ final class ManifestLists {
     /** All the snapshot's files, unless one of them cannot be handed out. */
     String whole(List<DataFile> unsound) {
         try {
-            List<DataFile> own = withOwnDeletes();
+            List<DataFile> own = ownCopies();
             return load.audience.manifests() == Audience.Manifests.ALWAYS
                             || Substitutes.bytesOf(own) <= AFFORDABLE_COPY_BYTES
                     ? whole(unsound, own)
@@ -105,6 +105,19 @@ final class ManifestLists {
         } catch (DamagedObjectException e) {
             return unreadable();
         }
+    }
+
+    /** The added files that only this snapshot's list has copies of. */
+    private List<DataFile> ownCopies() {
+        return Stream.concat(withOwnDeletes().stream(), misreadIncrementally().stream())
+                .distinct()
+                .toList();
+    }
+
+    private List<DataFile> misreadIncrementally() {
+        return load.substitutes.copiedWhereAdded().stream()
+                .filter(file -> file.addedAt() == snapshot.instant())
+                .toList();
     }
 
     /**
@@ -158,7 +171,7 @@ final class ManifestLists {
 
     /** Makes again what is damaged or missing behind the list of all files, if a client has been given one. It skips the lists in the set, and adds its own. */
     void mendWhole(Set<String> mended) {
-        List<DataFile> own = withOwnDeletes();
+        List<DataFile> own = ownCopies();
         if (mended.add(nameOf(WHOLE, own)) && folder.hasList(nameOf(WHOLE, own))) {
             allFiles(filesIn(folder.mending(), own));
         }
@@ -172,7 +185,7 @@ final class ManifestLists {
     /** Only the files that the snapshot added, which is all that an incremental reader opens. */
     String added(List<DataFile> unsound) {
         try {
-            return partial("added", NO_MANIFESTS, unsound, List.of());
+            return partial("added", NO_MANIFESTS, unsound, misreadIncrementally());
         } catch (DamagedObjectException e) {
             return unreadable();
         }

@@ -13,6 +13,7 @@ import io.tidemark.format.schema.Values;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileTrait;
+import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -46,15 +48,22 @@ record Substitutes(Storage context, TableState state) {
     /** @param reason the name of a manifest that does not exist */
     record Misleading(List<DataFile> files, String reason) {}
 
-    /** @param misleading those that have no copy, and that keep a snapshot from being listed */
-    record ForManifests(List<DataFile> copied, List<Misleading> misleading) {}
+    /**
+     * @param copiedWhereAdded copied only in the list of the snapshot that added them, which incremental readers open
+     * @param misleading those that have no copy, and that keep a snapshot from being listed
+     */
+    record ForManifests(List<DataFile> copied, List<DataFile> copiedWhereAdded, List<Misleading> misleading) {}
 
-    /** Manifests must be right for any query. */
-    ForManifests forManifestsOf(Audience audience) {
+    /**
+     * Manifests must be right for any query.
+     *
+     * @param withLists the snapshots whose added files the client can find
+     */
+    ForManifests forManifestsOf(Audience audience, List<Snapshot> withLists) {
         Dialect dialect = audience.dialect();
         // Other Java clients scan by a plan, or are engines with a reader of their own.
         boolean javaScans = dialect.mayBeJava() && audience.manifests() == Audience.Manifests.ALWAYS;
-        List<List<DataFile>> misreadByJava = javaScans ? misreadByJava() : List.of();
+        List<List<DataFile>> misreadByJava = javaScans ? misreadByJava(state.files()::all) : List.of();
         // No reader is right that believes such a file. An export has guards of its own.
         List<DataFile> falselyBounded = audience.equals(Audience.EXPORT) ? List.of() : withFalseBounds();
         Set<DataFile> copied = new LinkedHashSet<>(ifAffordable(falselyBounded.stream()));
@@ -92,7 +101,19 @@ record Substitutes(Storage context, TableState state) {
         if (audience.plansItself() && (dialect.isPython() || dialect == Dialect.PLAIN_PYICEBERG)) {
             refuse.accept(state.files().with(FileTrait.WITH_PATH_VALUES), TO_PYTHON);
         }
-        return new ForManifests(List.copyOf(copied), misleading);
+        // No incremental read asks for a plan.
+        boolean javaReadsAdded = dialect.mayBeJava() && !javaScans && audience.history() != Audience.History.REFUSED;
+        return new ForManifests(
+                List.copyOf(copied), javaReadsAdded ? misreadByJavaIn(withLists) : List.of(), misleading);
+    }
+
+    private List<DataFile> misreadByJavaIn(List<Snapshot> snapshots) {
+        return misreadByJava(() -> snapshots.stream()
+                        .filter(snapshot -> Lineage.givesRows(state, snapshot))
+                        .flatMap(snapshot -> state.files().addedAt(snapshot.instant()).stream()))
+                .stream()
+                .flatMap(group -> ifAffordable(group.stream()).stream())
+                .toList();
     }
 
     private static boolean isTakenByPosition(DataFile file) {
@@ -101,7 +122,7 @@ record Substitutes(Storage context, TableState state) {
 
     /** Whether a Java client that reads manifests would miss or swap values of a file that has no substitute. */
     boolean leaveJavaMisled() {
-        Set<DataFile> copied = misreadByJava().stream()
+        Set<DataFile> copied = misreadByJava(state.files()::all).stream()
                 .flatMap(group -> ifAffordable(group.stream()).stream())
                 .collect(Collectors.toSet());
         List<ParquetSource> others = state.filesAt(state.instant())
@@ -181,11 +202,10 @@ record Substitutes(Storage context, TableState state) {
     }
 
     /** Appended files are judged apart, so that a growing table does not lose the copies of its imports. */
-    private List<List<DataFile>> misreadByJava() {
+    private List<List<DataFile>> misreadByJava(Supplier<Stream<DataFile>> files) {
         boolean odd = OddValues.canBeIn(state.schema());
         return Stream.of(true, false)
-                .map(imported -> state.files()
-                        .all()
+                .map(imported -> files.get()
                         .filter(file -> OddValues.isForeign(file.source())
                                 && file.source().outsideStore() == imported
                                 && (odd || file.source().binding().displaced()))

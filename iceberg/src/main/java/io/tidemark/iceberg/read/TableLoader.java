@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 
 /** Makes the metadata of a table, with manifests for the snapshots that it lists. */
@@ -81,7 +82,10 @@ public final class TableLoader {
                 for (Audience.Manifests manifests : Audience.Manifests.values()) {
                     for (Audience.History history : List.of(Audience.History.NOT_READ, Audience.History.LATEST)) {
                         var load = ManifestLists.Load.of(
-                                context, table.state(), new Audience(manifests, history, dialect));
+                                context,
+                                table.state(),
+                                new Audience(manifests, history, dialect),
+                                history == Audience.History.NOT_READ ? List.of() : List.of(snapshot));
                         new ManifestLists(context, table, snapshot, load).mendWhole(mended);
                     }
                 }
@@ -112,7 +116,7 @@ public final class TableLoader {
                                 context,
                                 table,
                                 snapshot,
-                                ManifestLists.Load.of(context, table.state(), Audience.EXPORT))
+                                ManifestLists.Load.of(context, table.state(), Audience.EXPORT, List.of()))
                         .forCopies();
                 metadata.path("snapshots")
                         .valueStream()
@@ -131,7 +135,11 @@ public final class TableLoader {
         List<Snapshot> addedOnly = snapshots.subList(0, firstWhole).stream()
                 .filter(snapshot -> worthAnAddedList(table.state(), snapshot, audience))
                 .toList();
-        ManifestLists.Load common = ManifestLists.Load.of(context, table.state(), audience);
+        ManifestLists.Load common = ManifestLists.Load.of(
+                context,
+                table.state(),
+                audience,
+                Stream.concat(addedOnly.stream(), whole.stream()).toList());
         Function<Snapshot, ManifestLists> listsOf = snapshot -> new ManifestLists(context, table, snapshot, common);
         Map<Long, String> lists = writeLists(table.state(), listsOf, whole, addedOnly);
 
