@@ -76,6 +76,29 @@ class ReadTest(TableTest):
         with self.assertRaisesRegex(ValueError, "refresh-this-one"):
             rows_of(old.scan())
 
+    def test_a_scan_from_before_a_commit_of_its_handle_fails_and_polars_goes_on(self) -> None:
+        self.create([], id="long")
+        self.write([{"id": 1}])
+        table = self.load()
+        frame = table.to_polars()
+
+        def set_a_property() -> None:
+            self.write([{"id": 3}])
+            table.transaction().set_properties(owner="me").commit_transaction()
+
+        for rows, commit in [(2, lambda: table.append(pa.table({"id": [2]}, table.schema().as_arrow()))), (3, set_a_property)]:
+            before = table.scan()
+            commit()
+            for read in before.to_arrow, before.count:
+                with self.assertRaisesRegex(ValueError, "refresh-this-one"):
+                    read()
+            self.assertEqual(table.scan().count(), rows)
+            self.assertCountEqual(table.scan().to_arrow()["id"].to_pylist(), range(1, rows + 1))
+            for query in frame, table.to_polars():
+                self.assertCountEqual(query.collect()["id"], range(1, rows + 1))
+                self.assertEqual(query.filter(polars.col("id") == 2).collect().rows(), [(2,)])
+                self.assertEqual(query.select(polars.len()).collect().item(), rows)
+
     def test_polars_fails_in_every_query_of_a_handle_that_may_be_old(self) -> None:
         self.create([], id="long")
         self.write([{"id": 1}])

@@ -37,6 +37,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Iceberg's Java client reads. */
 @Tag("slow")
@@ -102,6 +104,54 @@ class JavaReadTest {
             assertThat(numbers(table, Expressions.alwaysTrue())).hasSize(1);
         }
         assertThatThrownBy(() -> paths(old.newScan())).hasStackTraceContaining("spec");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"load", "refresh", "lost_cookies"})
+    void aScanThatNamesNoSnapshotGetsTheRowsOfItsHandleOrFails(String then) throws IOException {
+        String name = "doubted_" + then;
+        var own = create(name);
+        own.writer().write("a", List.<Object[]>of(new Object[] {1, "a", 1L})).instantOrThrow();
+        // The server reads only the first such header.
+        Map<String, String> options = then.equals("lost_cookies") ? Map.of("header.Cookie", "other=1") : Map.of();
+        try (RESTCatalog session = StockClients.connect(cluster.url(0), options)) {
+            Table old = session.loadTable(name(name));
+            Table twin = session.loadTable(name(name));
+            Expression none = Expressions.equal("number", 7L);
+            assertThat(numbers(old, Expressions.alwaysTrue())).containsExactly(1L);
+            assertThat(numbers(old, none)).isEmpty();
+
+            own.writer()
+                    .write("b", List.<Object[]>of(new Object[] {2, "b", 2L}))
+                    .instantOrThrow();
+            if (then.equals("refresh")) {
+                twin.refresh();
+            } else {
+                twin = session.loadTable(name(name));
+            }
+            assertThat(numbers(twin, Expressions.alwaysTrue())).containsExactlyInAnyOrder(1L, 2L);
+            for (Expression filter : List.of(Expressions.alwaysTrue(), none)) {
+                assertThatThrownBy(() -> paths(old.newScan().filter(filter))).hasStackTraceContaining("specId");
+            }
+            assertThat(paths(old.newScan().useSnapshot(old.currentSnapshot().snapshotId())))
+                    .hasSize(1);
+            old.refresh();
+            assertThat(numbers(old, Expressions.alwaysTrue())).hasSize(2);
+        }
+    }
+
+    @Test
+    void aKeptScanOfTheOnlyHandleFollowsItsRefresh() throws IOException {
+        var own = create("kept");
+        try (RESTCatalog session = StockClients.connect(cluster.url(0), Map.of())) {
+            Table only = session.loadTable(name("kept"));
+            TableScan kept = only.newScan();
+            own.writer()
+                    .write("a", List.<Object[]>of(new Object[] {1, "a", 1L}))
+                    .instantOrThrow();
+            only.refresh();
+            assertThat(paths(kept)).hasSize(1);
+        }
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.tidemark.iceberg.read;
 import static io.tidemark.format.parquet.write.StoredTypes.NO_FIELD_ID;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Column;
@@ -10,23 +11,38 @@ import io.tidemark.format.schema.Type;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.MetadataFolder;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
 
 /**
- * A request for a plan need name neither a snapshot nor the table's id, so all handles of a session send the same one. Where
- * they may mean different things, the plan has a file of no rows, which only a handle with the planned rows can read.
+ * Owns the rule that a plan which names no snapshot is read only by a handle with the planned rows. All handles of a session
+ * send the same request, so where they may mean different things, the plan has something on which the others fail.
  *
- * <p>For PyIceberg its columns have no field ids, and names that only such a handle's mapping knows. Polars uses nothing by
- * which two handles differ, so it is stopped through each, unless the older ones are empty. For Java the file has a spec that only the planned table has.
+ * <p>For PyIceberg that is a file of no rows, whose columns have names that only such a handle's mapping knows. Polars uses
+ * nothing by which two handles differ, so it is stopped through each, unless the older ones are empty. For Java it is a delete
+ * file that no task uses, under a spec that only such a handle has.
  */
 public final class OldHandles {
+    /** Who else may have sent a session's request, beside a handle of the newest rows that it has loaded. */
+    public enum Others {
+        /** A scan that PyIceberg made before its handle committed. Polars makes its scans at each query. */
+        SCANS,
+        EMPTY_HANDLES,
+        HANDLES
+    }
+
+    /** An older server's load lacks the specs of {@link #marked}. */
+    public static final int LEVEL_FOR_JAVA = 7;
+
     private static final String DOUBTED_WRITE = "doubted-write-id";
     private static final String ONLY_EMPTY = "older-handles-are-empty";
+    private static final String ONLY_SCANS = "only-scans-are-older";
     private static final String REMADE = "table-was-made-again";
+    private static final String UNMARKED = "handles-may-be-unmarked";
 
     private static final String TO_POLARS = "this handle may be out of date, so pass"
             + " snapshot_id=table.current_snapshot().snapshot_id to scan_iceberg, or use a new catalog object";
@@ -39,13 +55,21 @@ public final class OldHandles {
         this.table = table;
     }
 
-    /** Lets a Java client's handle pass the plans of a session that has also loaded an earlier table of its name. */
-    public static JsonNode marked(JsonNode metadata) {
-        ObjectNode marked = metadata.deepCopy();
-        marked.withArray("partition-specs")
-                .addObject()
-                .put("spec-id", specOf(metadata.path("table-uuid").asText()))
-                .putArray("fields");
+    /**
+     * Lets a Java client's handle pass the plans of its own rows.
+     *
+     * @param remade its session may have loaded an earlier table of its name
+     */
+    public static JsonNode marked(JsonNode metadata, boolean remade) {
+        String uuid = metadata.path("table-uuid").asText();
+        ObjectNode marked = Json.object().setAll((ObjectNode) metadata);
+        ArrayNode specs = marked.putArray("partition-specs");
+        metadata.path("partition-specs").forEach(specs::add);
+        IntStream.concat(
+                        PythonMetadata.idsOfRowsIn(metadata).mapToInt(id -> specOf(uuid, id)),
+                        IntStream.of(specOf(uuid)).filter(_ -> remade))
+                .distinct()
+                .forEach(id -> specs.addObject().put("spec-id", id).putArray("fields"));
         return marked;
     }
 
@@ -54,19 +78,26 @@ public final class OldHandles {
         return (1 << 30) + (tableUuid.hashCode() >>> 3);
     }
 
-    /** Notes in a request that its session may have a handle whose last write is another. */
-    public static void doubtWrite(ObjectNode request, long lastWriteId) {
-        request.put(DOUBTED_WRITE, lastWriteId);
+    private static int specOf(String tableUuid, long lastWriteId) {
+        return (1 << 30) + Math.floorMod(tableUuid.hashCode() + Long.hashCode(lastWriteId), 1 << 29);
     }
 
-    /** Notes in a request that those other handles have no snapshot. */
-    public static void doubtOnlyEmptyHandles(ObjectNode request) {
-        request.put(ONLY_EMPTY, true);
+    /** Notes in a request that it may come from a reader whose last write is another. */
+    public static void doubtWrite(ObjectNode request, long lastWriteId, Others others) {
+        request.put(DOUBTED_WRITE, lastWriteId);
+        if (others != Others.HANDLES) {
+            request.put(others == Others.SCANS ? ONLY_SCANS : ONLY_EMPTY, true);
+        }
     }
 
     /** Notes in a request that its session has loaded an earlier table of this name. */
     public static void doubtTable(ObjectNode request) {
         request.put(REMADE, true);
+    }
+
+    /** Notes in a request that the cluster is below {@link #LEVEL_FOR_JAVA}. */
+    public static void expectUnmarked(ObjectNode request) {
+        request.put(UNMARKED, true);
     }
 
     /** What each page of this request's plan must know. Throws if old handles cannot be stopped otherwise. */
@@ -76,20 +107,17 @@ public final class OldHandles {
         if (request.hasNonNull("snapshot-id")) {
             return doubts;
         }
-        if (dialect == Dialect.JAVA) {
+        if (dialect == Dialect.JAVA && request.has(UNMARKED)) {
             if (request.has(REMADE)) {
                 doubtTable(doubts);
             }
         } else if (request.has(DOUBTED_WRITE)) {
-            doubtWrite(doubts, request.get(DOUBTED_WRITE).asLong());
-            if (request.has(ONLY_EMPTY) && table.state().following() == null && selectsAFlatColumn(request)) {
-                doubtOnlyEmptyHandles(doubts);
-            }
-        } else if (dialect.isPython() && !request.has(ScanPlanner.LOADED_SNAPSHOT)) {
+            doubtWrite(doubts, request.get(DOUBTED_WRITE).asLong(), othersIn(request));
+        } else if (dialect != Dialect.UNKNOWN && !request.has(ScanPlanner.LOADED_SNAPSHOT)) {
             // Its cookies were lost, so it may have loaded anything.
-            doubtWrite(doubts, table.currentSnapshotId());
+            doubtWrite(doubts, table.currentSnapshotId(), Others.HANDLES);
         }
-        if (!doubts.isEmpty() && (dialect == Dialect.UNKNOWN || !table.mayNameOurFiles())) {
+        if (!doubts.isEmpty() && (dialect == Dialect.UNKNOWN || (dialect.isPython() && !table.mayNameOurFiles()))) {
             throw ErrorCode.INVALID.error("Cannot plan a scan of table '"
                     + table.state().name()
                     + "' that names no snapshot: this catalog object may have loaded the table in several states, and the"
@@ -97,6 +125,15 @@ public final class OldHandles {
                     + " use a new catalog object.");
         }
         return doubts;
+    }
+
+    private Others othersIn(JsonNode request) {
+        if (request.has(ONLY_SCANS)) {
+            return Others.SCANS;
+        }
+        return request.has(ONLY_EMPTY) && table.state().following() == null && selectsAFlatColumn(request)
+                ? Others.EMPTY_HANDLES
+                : Others.HANDLES;
     }
 
     /** Polars looks only at the partitions of the columns that it selects. Every handle has the first column. */
@@ -108,35 +145,53 @@ public final class OldHandles {
     }
 
     static ObjectNode doubtsIn(ObjectNode token) {
-        return token.deepCopy().retain(DOUBTED_WRITE, ONLY_EMPTY, REMADE);
+        return token.deepCopy().retain(DOUBTED_WRITE, ONLY_EMPTY, ONLY_SCANS, REMADE);
     }
 
-    /** At both ends of the page, since a reader of the first or the last few rows opens no other files. */
     void addStops(ObjectNode page, JsonNode doubts) {
-        stopFor(page, doubts)
-                .ifPresent(stop ->
-                        page.withArray("file-scan-tasks").insert(0, stop).add(stop));
-    }
-
-    private Optional<ObjectNode> stopFor(ObjectNode page, JsonNode doubts) {
         if (doubts.has(REMADE)) {
-            List<Column> columns = table.state().schema().columns();
-            DataFile file = folder().emptyFile("handle-" + MetadataFolder.digestOf(columns), columns);
-            ObjectNode task = taskOf(file);
-            task.withObjectProperty("data-file").put("spec-id", specOf(table.uuid()));
-            return Optional.of(task);
+            addSpec(page, specOf(table.uuid()));
+        } else if (doubts.get(DOUBTED_WRITE) instanceof JsonNode write) {
+            if (planning.dialect() == Dialect.JAVA) {
+                addSpec(page, specOf(table.uuid(), write.asLong()));
+            } else {
+                // At both ends of the page, since a reader of the first or the last few rows opens no other files.
+                ObjectNode stop = forPython(page, write.asLong(), doubts);
+                page.withArray("file-scan-tasks").insert(0, stop).add(stop);
+            }
         }
-        return Optional.ofNullable(doubts.get(DOUBTED_WRITE))
-                .map(write -> forPython(page, write.asLong(), doubts.has(ONLY_EMPTY)));
     }
 
-    private ObjectNode forPython(ObjectNode page, long lastWriteId, boolean onlyEmpty) {
+    /** Java looks up the spec of each delete file as it parses a page, but takes none in a page with no task. */
+    private void addSpec(ObjectNode page, int specId) {
+        page.withArray("delete-files").add(deletesOf("never-opened.parquet", 0).put("spec-id", specId));
+        if (page.withArray("file-scan-tasks").isEmpty()) {
+            page.withArray("file-scan-tasks").add(taskOf(fileOfNoRows()));
+        }
+    }
+
+    /** A file of no bytes gets no split, so no reader looks for it. */
+    private DataFile fileOfNoRows() {
+        List<Column> columns = table.state().schema().columns();
+        return table.mayNameOurFiles()
+                ? folder().emptyFile("handle-" + MetadataFolder.digestOf(columns), columns)
+                : DataFiles.builder(PartitionSpec.unpartitioned())
+                        .withPath("no-rows.parquet")
+                        .withFileSizeInBytes(0)
+                        .withRecordCount(0)
+                        .build();
+    }
+
+    private ObjectNode forPython(ObjectNode page, long lastWriteId, JsonNode doubts) {
         String mark = PythonMetadata.markOf(lastWriteId);
         List<Column> marks = Stream.of(PythonMetadata.identityOf(table.uuid()), mark)
                 .map(name -> column(name, Type.Primitive.LONG))
                 .toList();
         ObjectNode task = taskOf(folder().emptyFile("handle-" + lastWriteId, marks));
-        if (onlyEmpty) {
+        if (doubts.has(ONLY_SCANS)) {
+            return task;
+        }
+        if (doubts.has(ONLY_EMPTY)) {
             task.withObjectProperty("data-file").put("spec-id", PythonMetadata.SPEC_AGAINST_EMPTY_HANDLES);
             return task;
         }
@@ -155,18 +210,22 @@ public final class OldHandles {
                         List.of(
                                 column("file_path", Type.Primitive.STRING),
                                 column("pos", new Type.Struct(List.of(column(TO_POLARS, Type.Primitive.LONG))))));
+        // Polars would count rows by the plan alone, unless the sum of the deleted ones is negative.
+        return deletesOf(file.location(), file.fileSizeInBytes()).put("record-count", -(1L << 60));
+    }
+
+    private ObjectNode deletesOf(String path, long bytes) {
         PartitionSpec none = PartitionSpec.unpartitioned();
         JsonNode json = planning.dialect()
                 .toJson(
                         FileMetadata.deleteFileBuilder(none)
                                 .ofPositionDeletes()
-                                .withPath(file.location())
-                                .withFileSizeInBytes(file.fileSizeInBytes())
+                                .withPath(path)
+                                .withFileSizeInBytes(bytes)
                                 .withRecordCount(0)
                                 .build(),
                         none);
-        // Polars would count rows by the plan alone, unless the sum of the deleted ones is negative.
-        return ScanPlanner.withNoPartition(table, json).put("record-count", -(1L << 60));
+        return ScanPlanner.withNoPartition(table, json);
     }
 
     /** PyIceberg's count opens a file only if its task has a filter. */

@@ -79,6 +79,14 @@ public final class PythonMetadata {
         return id;
     }
 
+    /** The ids by which a plan may ask for these rows. With no cookie it knows only that of the current snapshot. */
+    static LongStream idsOfRowsIn(JsonNode metadata) {
+        return LongStream.of(
+                        lastWriteIn(metadata),
+                        metadata.path("current-snapshot-id").asLong(-1))
+                .distinct();
+    }
+
     private static void addIdentity(ObjectNode metadata) {
         ObjectNode properties = metadata.withObjectProperty("properties");
         if (Json.parse(properties.path(TableProperties.DEFAULT_NAME_MAPPING).asText("[]"))
@@ -87,11 +95,7 @@ public final class PythonMetadata {
                     .put("field-id", NO_COLUMN)
                     .putArray("names")
                     .add(identityOf(metadata.path("table-uuid").asText()));
-            LongStream.of(
-                            lastWriteIn(metadata),
-                            metadata.path("current-snapshot-id").asLong(-1))
-                    .distinct()
-                    .forEach(id -> names.add(markOf(id)));
+            idsOfRowsIn(metadata).forEach(id -> names.add(markOf(id)));
             properties.put(TableProperties.DEFAULT_NAME_MAPPING, mapping.toString());
         }
     }

@@ -507,21 +507,22 @@ public final class IcebergCatalog {
         }
         LoadedSnapshot earlier = call.loadedSnapshot();
         // A creation is not sent the cookies of an earlier table of its name.
-        boolean marked = java && (call.id.name().isEmpty() || earlier.isOfSeveralTablesWith(metadata));
-        return loaded(marked ? OldHandles.marked(metadata) : metadata, location, client)
-                .withCookies(earlier.cookiesAfter(metadata, occasion != Occasion.COMMIT, call.tablePath()));
+        JsonNode served = java && !client.plansItself(call.dialect, ClientKind.of(call.headers))
+                ? OldHandles.marked(metadata, call.id.name().isEmpty() || earlier.isOfSeveralTablesWith(metadata))
+                : metadata;
+        // Only Java's refresh differs from the load of another handle.
+        boolean mayBeNewHandle = java ? occasion == Occasion.OPEN : occasion != Occasion.COMMIT;
+        return loaded(served, location, client)
+                .withCookies(earlier.cookiesAfter(
+                        metadata, mayBeNewHandle, context.scheduler().uniqueName(), call.tablePath()));
     }
 
     private Reply plan(Call call) {
         JsonNode request = PreferredPredicates.inOlderForm(call.json());
         if (request instanceof ObjectNode fields) {
-            call.loadedSnapshot().id().ifPresent(id -> fields.put(ScanPlanner.LOADED_SNAPSHOT, id));
-            call.loadedSnapshot().lastWriteIfInDoubt().ifPresent(id -> OldHandles.doubtWrite(fields, id));
-            if (call.loadedSnapshot().othersAreEmpty()) {
-                OldHandles.doubtOnlyEmptyHandles(fields);
-            }
-            if (call.loadedSnapshot().isOfSeveralTables()) {
-                OldHandles.doubtTable(fields);
+            call.loadedSnapshot().noteIn(fields, call.dialect);
+            if (server.levelOfNewTables() < OldHandles.LEVEL_FOR_JAVA) {
+                OldHandles.expectUnmarked(fields);
             }
         }
         if (followed(call.table()).orElse(null) instanceof FollowedTable followed) {

@@ -1,7 +1,12 @@
 package io.tidemark.iceberg.write;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.iceberg.read.Dialect;
+import io.tidemark.iceberg.read.OldHandles;
+import io.tidemark.iceberg.read.OldHandles.Others;
 import io.tidemark.iceberg.read.PythonMetadata;
+import io.tidemark.iceberg.read.ScanPlanner;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -21,8 +26,11 @@ public record LoadedSnapshot(Cookies cookies) {
     private static final String PREFIX = Cookies.PREFIX + "loaded.";
     private static final Pattern FORM = Pattern.compile(Pattern.quote(PREFIX) + "([0-9]{1,18})\\.([0-9a-f]{1,16})");
 
-    /** A refresh looks like the load of a second handle. */
     private static final String SEVERAL_HANDLES = Cookies.PREFIX + "handles";
+    /** Each load that came with no cookie leaves one, since threads may load their first handles at once. */
+    private static final String FIRST_HANDLE = Cookies.PREFIX + "first-handle.";
+    /** A commit has brought other rows. */
+    private static final String MOVED = Cookies.PREFIX + "moved";
     /** It has loaded two tables of this name. */
     private static final String SEVERAL_TABLES = Cookies.PREFIX + "remade";
     /** Its value is the first rows that the session saw, if it had loaded the table only empty before. */
@@ -30,20 +38,41 @@ public record LoadedSnapshot(Cookies cookies) {
     /** The table, its last write, and whether a handle may have another. */
     private static final Pattern VALUE = Pattern.compile("([0-9a-f]+)\\.([0-9a-f]{1,16})(\\.mixed)?");
 
-    /** It is -1 for an empty table. */
-    public Optional<Long> id() {
-        return newest().map(name -> Long.parseUnsignedLong(name.group(2), 16));
+    /** Notes in a request for a plan which snapshot it means if it names none, and who may mean another. */
+    public void noteIn(ObjectNode request, Dialect dialect) {
+        newest().ifPresent(name -> {
+            request.put(ScanPlanner.LOADED_SNAPSHOT, Long.parseUnsignedLong(name.group(2), 16));
+            valueOf(name)
+                    .ifPresent(value -> othersThan(value, dialect)
+                            .ifPresent(others -> OldHandles.doubtWrite(
+                                    request, Long.parseUnsignedLong(value.group(2), 16), others)));
+        });
+        if (isOfSeveralTables()) {
+            OldHandles.doubtTable(request);
+        }
     }
 
-    /** That snapshot's last write, if the session may also have a handle with other rows. */
-    public Optional<Long> lastWriteIfInDoubt() {
-        return newest().flatMap(this::valueOf)
-                .filter(value -> value.group(3) != null || isOfSeveralTables())
-                .map(value -> Long.parseUnsignedLong(value.group(2), 16));
+    private Optional<Others> othersThan(Matcher newest, Dialect dialect) {
+        if (dialect == Dialect.JAVA) {
+            // Its check costs nothing, and its scans follow their handle.
+            return Optional.of(Others.HANDLES).filter(_ -> hasSeveralHandles() || isOfSeveralTables());
+        }
+        if (newest.group(3) != null || isOfSeveralTables() || (hasSeveralHandles() && !allHold(newest.group()))) {
+            return Optional.of(othersAreEmpty() ? Others.EMPTY_HANDLES : Others.HANDLES);
+        }
+        return cookies.get(MOVED).map(_ -> Others.SCANS);
+    }
+
+    private boolean hasSeveralHandles() {
+        return cookies.get(SEVERAL_HANDLES).isPresent() || firstHandles().count() > 1;
+    }
+
+    private Stream<String> firstHandles() {
+        return cookies.names().filter(name -> name.startsWith(FIRST_HANDLE));
     }
 
     /** Whether every handle with other rows than the newest has no snapshot at all. */
-    public boolean othersAreEmpty() {
+    private boolean othersAreEmpty() {
         return !isOfSeveralTables()
                 && cookies.get(AFTER_EMPTY)
                         .filter(rows -> allHold(rows + ".mixed"))
@@ -55,7 +84,7 @@ public record LoadedSnapshot(Cookies cookies) {
     }
 
     /** Whether the session may also have a handle of an earlier table of this name. */
-    public boolean isOfSeveralTables() {
+    private boolean isOfSeveralTables() {
         return cookies.get(SEVERAL_TABLES).isPresent() || tables().distinct().count() > 1;
     }
 
@@ -81,10 +110,10 @@ public record LoadedSnapshot(Cookies cookies) {
         return cookies.get(name.group()).map(VALUE::matcher).filter(Matcher::matches);
     }
 
-    /** @param mayBeNewHandle the metadata is not the reply to a commit */
-    public List<String> cookiesAfter(JsonNode metadata, boolean mayBeNewHandle, String tablePath) {
+    /** @param unique differs for each reply */
+    public List<String> cookiesAfter(JsonNode metadata, boolean mayBeNewHandle, String unique, String tablePath) {
         String rows = tagOf(Handle.of(metadata)) + "." + Long.toHexString(PythonMetadata.lastWriteIn(metadata));
-        boolean several = cookies.get(SEVERAL_HANDLES).isPresent() || (mayBeNewHandle && newest().isPresent());
+        boolean several = hasSeveralHandles() || (mayBeNewHandle && newest().isPresent());
         boolean mixed = several && !allHold(rows);
         boolean afterEmpty = mixed && allHold(tagOf(Handle.of(metadata)) + "." + Long.toHexString(-1));
         // An empty table has no time, and its cookie must not replace that of an earlier empty table.
@@ -94,6 +123,9 @@ public record LoadedSnapshot(Cookies cookies) {
         return Stream.of(
                         Stream.of(name + "=" + rows + (mixed ? ".mixed" : "")),
                         Stream.of(SEVERAL_HANDLES + "=1").filter(_ -> several),
+                        Stream.of(FIRST_HANDLE + unique + "=1").filter(_ -> !several && newest().isEmpty()),
+                        Stream.of(MOVED + "=1").filter(_ -> !mixed && !allHold(rows)),
+                        firstHandles().filter(_ -> several).map(old -> old + "=; Max-Age=0"),
                         Stream.of(AFTER_EMPTY + "=" + rows).filter(_ -> afterEmpty),
                         Stream.of(SEVERAL_TABLES + "=1").filter(_ -> isOfSeveralTablesWith(metadata)),
                         received()
