@@ -15,7 +15,7 @@
 | A file of no rows under a spec that only the right handle has | It costs a put and a task in each plan, and needs a client that can read our store. |
 | **A delete file that no task uses, under such a spec** | Java looks its spec up as it parses the reply, and never opens it. Chosen. |
 
-Java takes no delete file in a page with no task, so only such a page gets a file of no rows.
+Java takes no delete file in a page with no task, so only such a page gets a file of no rows. Six of Iceberg's catalog tests saw that file in a new table, which needs no check, since it has had no other rows.
 
 We first meant to check every plan, which needs no cookie at all. But a `TableScan` keeps the specs that it was made with, so a kept scan of the only handle would fail after `refresh()`. Java's refresh can be told from a load, so only a second load brings the check. Two threads may load their first handles at once, each with no cookie. Each such load therefore leaves a cookie of its own, and two of those count as several handles.
 

@@ -54,8 +54,9 @@ public record LoadedSnapshot(Cookies cookies) {
 
     private Optional<Others> othersThan(Matcher newest, Dialect dialect) {
         if (dialect == Dialect.JAVA) {
-            // Its check costs nothing, and its scans follow their handle.
-            return Optional.of(Others.HANDLES).filter(_ -> hasSeveralHandles() || isOfSeveralTables());
+            // Its scans follow their handle, and a table that is still empty has had no other rows.
+            boolean hasRows = Long.parseUnsignedLong(newest.group(2), 16) != -1;
+            return Optional.of(Others.HANDLES).filter(_ -> (hasSeveralHandles() && hasRows) || isOfSeveralTables());
         }
         if (newest.group(3) != null || isOfSeveralTables() || (hasSeveralHandles() && !allHold(newest.group()))) {
             return Optional.of(othersAreEmpty() ? Others.EMPTY_HANDLES : Others.HANDLES);
