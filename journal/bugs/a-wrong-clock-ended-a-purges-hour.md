@@ -8,4 +8,4 @@
 
 **Cost.** Each purge on S3 asks for the note, and while that is there makes one more request.
 
-**Tests.** `EarlierDataTest.aPurgeNamesTheLog…`, `S3StoreTest.tellsWhetherARequestIsTooOld` and `S3BadRepliesTest.aStoreThatTakesAnOldRequest…`.
+**Tests.** `known-bugs/log/72`, which is that script for level 7, `EarlierDataTest.aPurgeNamesTheLog…`, `S3StoreTest.tellsWhetherARequestIsTooOld` and `S3BadRepliesTest.aStoreThatTakesAnOldRequest…`.

@@ -32,9 +32,12 @@ import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -291,7 +294,7 @@ class TermsTest {
             first.record("kept");
             Server second = new Server();
             Head seen = second.timeline.freshAndWhole();
-            second.hidden = ".*-slot-3.*";
+            second.nextViews.add(name -> !name.contains("-slot-3"));
 
             Sequencer.takeOver(second.timeline, scheduler, seen, "successor");
 
@@ -319,10 +322,7 @@ class TermsTest {
             lose("witness/.*");
             Witness.beginWhereMissing(objects, objects, scheduler);
             Predicate<String> lasting = name -> earlier.contains(name) || name.contains("ballot");
-            reader.nextListing = termsThat(lasting);
-            List<ObjectInfo> next = termsThat(lasting.or(name -> name.endsWith("kept")));
-            reader.before("list .*/terms/", () -> {});
-            reader.before("list .*/terms/", () -> reader.nextListing = next);
+            reader.nextViews.addAll(List.of(lasting, lasting.or(name -> name.endsWith("kept"))));
 
             assertThat(reader.read()).containsOnly("old", "kept");
         });
@@ -713,7 +713,10 @@ class TermsTest {
         final List<BooleanSupplier> putsOfFences = new ArrayList<>();
         List<ObjectInfo> nextListing = List.of();
         final List<String> repliesToLose = new ArrayList<>();
-        String hidden = "";
+        /** What its next looks at the terms show. One that is too short goes on with a longer listing. */
+        final Deque<Predicate<String>> nextViews = new ArrayDeque<>();
+
+        private Predicate<String> view = _ -> true;
         boolean takesWrites = true;
         Duration putDelay = Duration.ZERO;
         int requestsLeft = Integer.MAX_VALUE;
@@ -811,8 +814,12 @@ class TermsTest {
                 nextListing = List.of();
                 return given;
             }
+            if (folder.endsWith("/terms/") && limit <= 12) {
+                view = Objects.requireNonNullElse(nextViews.poll(), _ -> true);
+            }
+            Predicate<String> shown = folder.endsWith("/terms/") ? view : _ -> true;
             return send(() -> objects.list(folder, Integer.MAX_VALUE).stream()
-                    .filter(found -> !found.location().matches(hidden))
+                    .filter(found -> shown.test(found.location()))
                     .limit(limit)
                     .toList());
         }

@@ -2,6 +2,7 @@ package io.tidemark.timeline.log.terms;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.store.ListPage;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import java.util.ArrayList;
@@ -75,15 +76,12 @@ record TermTrim(TermLog log, ObjectStore store) {
     /** The objects of older segments, at least as far as an earlier sweep's mark. */
     private List<ObjectInfo> before(Segment segment) {
         List<ObjectInfo> older = new ArrayList<>();
-        String after = log.locationOf(segment.folder() + "~");
-        while (true) {
-            List<ObjectInfo> page = store.listAfter(log.locationOf(""), after, NAMES_PER_LISTING);
-            older.addAll(page);
-            if (page.size() < NAMES_PER_LISTING || page.stream().anyMatch(this::isASweptMark)) {
-                return older;
-            }
-            after = page.getLast().location();
+        for (String from = ListPage.after(log.locationOf(segment.folder() + "~")); from != null; ) {
+            ListPage page = store.page(log.locationOf(""), from, NAMES_PER_LISTING);
+            older.addAll(page.objects());
+            from = page.objects().stream().anyMatch(this::isASweptMark) ? null : page.next();
         }
+        return older;
     }
 
     /** It leaves a fence's name alone that is not listed, since a stalled put may have locked it. No slot follows such a fence. */
