@@ -25,6 +25,9 @@ final class SqlText {
     /** Stands for a backslash, which the parser sometimes takes for an escape. No argument of a command can hold it. */
     private static final char BACKSLASH = '\0';
 
+    /** Stands for a dot in a quoted name, at which the parser would split that name. */
+    private static final char DOT = '\1';
+
     /** The parser's time grows steeply with it. */
     private static final int MOST_DEPTH = 16;
 
@@ -32,7 +35,7 @@ final class SqlText {
     private static final int MOST_WORDS_THAT_JOIN = 2048;
     private static final Duration PATIENCE = Duration.ofSeconds(5);
     private static final Pattern MARKS =
-            Pattern.compile("'[^']*+'|\"[^\"]*+\"|`[^`]*+`|(?<comment>--[^\\r\\n]*+|(?s:/\\*.*?\\*/))|/[/*]"
+            Pattern.compile("'[^']*+'|(?<name>\"[^\"]*+\"|`[^`]*+`)|(?<comment>--[^\\r\\n]*+|(?s:/\\*.*?\\*/))|/[/*]"
                     + "|\\[\\]|[()\\[\\]]|(?i:\\b(?:and|or|not)\\b)");
 
     private SqlText() {}
@@ -73,14 +76,19 @@ final class SqlText {
                 + Math.max(1, token.beginColumn);
     }
 
-    /** Text or a name in quotes, as it was given. */
+    /** What lay between the quotes of a name. */
+    static String nameAsGiven(String parsed) {
+        return withBackslashes(parsed).replace(DOT, '.');
+    }
+
+    /** Text in quotes, as it was given. */
     static String withBackslashes(String parsed) {
         return parsed.replace(BACKSLASH, '\\');
     }
 
     /** A part of the filter, for an error. */
     static String shown(String parsed) {
-        return Values.abbreviate(withBackslashes(parsed).replace(ELEMENTS, "[]"));
+        return Values.abbreviate(nameAsGiven(parsed).replace(ELEMENTS, "[]"));
     }
 
     /** The parser must find the same quotes as this does, so it gets no comments. Every character keeps its place. */
@@ -101,6 +109,10 @@ final class SqlText {
                         .forEach(place -> prepared.setCharAt(place, ' '));
                 continue;
             }
+            if (mark.group("name") != null) {
+                hideDots(prepared, mark.start(), mark.end());
+                continue;
+            }
             switch (mark.group()) {
                 case "//", "/*" ->
                     throw ErrorCode.INVALID.error("Invalid filter at character " + (mark.start() + 1)
@@ -118,6 +130,18 @@ final class SqlText {
             }
         }
         return prepared.toString();
+    }
+
+    private static void hideDots(StringBuilder sql, int start, int end) {
+        for (int place = start; place < end; place++) {
+            if (sql.charAt(place) == DOT) {
+                throw ErrorCode.INVALID.error(
+                        "Invalid filter at character " + (place + 1) + ": a name has the control character U+0001");
+            }
+            if (sql.charAt(place) == '.') {
+                sql.setCharAt(place, DOT);
+            }
+        }
     }
 
     private static TidemarkException unexpected(Token token) {
