@@ -17,11 +17,12 @@ record ValuesInJson(List<String> columns) {
 
     List<Object> read(String text) {
         List<Object> values = new ArrayList<>();
-        collect(parse(text), values);
+        List<@Nullable Object> documents = parse(text);
+        documents.forEach(each -> collect(documents.size() == 1 ? each : requireNoWiderRow(each), values));
         return values;
     }
 
-    private static @Nullable Object parse(String text) {
+    private static List<@Nullable Object> parse(String text) {
         List<@Nullable Object> documents = new ArrayList<>();
         try (JsonParser json = Json.MAPPER.createParser(text)) {
             while (json.nextToken() != null) {
@@ -30,7 +31,7 @@ record ValuesInJson(List<String> columns) {
         } catch (IOException e) {
             throw ErrorCode.INVALID.error("Invalid JSON: " + e.getMessage(), e);
         }
-        return documents.size() == 1 ? documents.getFirst() : documents;
+        return documents;
     }
 
     /** A tree of Jackson's would round a number. It must stay one, so that the server does not take it for text. */
