@@ -36,7 +36,8 @@ public final class Builds {
         Outcome planned;
         try {
             planned = term.record(IndexesPlanned.of(
-                    plans.stream().map(IndexPlanned::withDefaultLayout).toList()));
+                    plans.stream().map(IndexPlanned::withDefaultLayout).toList(),
+                    term.state().header()));
             startMissing();
         } finally {
             arrived.run();

@@ -5,14 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Schemas;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Fenced;
 import io.tidemark.timeline.change.FollowingBegun;
+import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.change.IndexesPlanned;
+import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.change.SourceCompared;
 import io.tidemark.timeline.change.StateMachine;
+import io.tidemark.timeline.change.TableCreated;
+import io.tidemark.timeline.change.Verdict;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -138,6 +147,42 @@ class SnapshotInstantsTest {
 
         assertThat(SnapshotInstants.mayNameNext(uncounted)).isFalse();
         assertThat(follow(uncounted, 3, SnapshotInstants.UNCOUNTED).instant()).isEqualTo(uncounted.instant() + 1);
+    }
+
+    @Test
+    void eachIndexOfAPlanGetsAnInstantThatIsNoName() {
+        Schema schema = Schemas.create(List.of(new ColumnDefinition("n", "long", false)), List.of());
+        TableState created = apply(
+                TableState.UNBORN, new TableCreated(new TableHeader("id", "t", schema, Retention.DEFAULT, false)));
+        TableState state = follow(
+                apply(
+                        apply(created, new LevelRaised(6)),
+                        new FollowingBegun(new SourceName("lake", "db.events"), "uuid")),
+                1,
+                SnapshotInstants.ANEW);
+        List<IndexPlanned> plans = Stream.of("a", "b", "c", "d")
+                .map(name -> new IndexPlanned("request", name, List.of("n"), null, 0))
+                .toList();
+        state = withOtherRecords(state, 2040);
+
+        List<Integer> leftByOldRecords = new ArrayList<>();
+        for (int i = 0; i < 10; i++, state = withOtherRecords(state, 1)) {
+            TableState before = state;
+            TableState planned = apply(before, new IndexesPlanned(plans, true));
+            assertThat(planned.indexes().values()).hasSize(4).allSatisfy(index -> {
+                assertThat(index.id() % 4096).isGreaterThanOrEqualTo(2048);
+                assertThat(index.plan().sharedInstant()).isEqualTo(planned.instant());
+            });
+
+            IndexesPlanned old = new IndexesPlanned(plans, false);
+            leftByOldRecords.add(apply(before, old).indexes().size());
+            if (planned.instant() - planned.index("a").id() == 3) {
+                assertThat(old.decide(before)).isEqualTo(Verdict.RECORD);
+            } else {
+                assertThatThrownBy(() -> old.decide(before)).hasMessageContaining("one at a time");
+            }
+        }
+        assertThat(leftByOldRecords).containsSequence(4, 3, 2, 4);
     }
 
     private static void assertExpired(TableState state, long instant) {
