@@ -67,6 +67,24 @@ class LongListsTest {
         cluster.down();
     }
 
+    @Test
+    void theIndexesThatALongListDoesNotTakeLeaveRoomForTheRestOfAnOr() {
+        Api table = server.createTable("either", "", "id long", "shipment string", "depot string");
+        table.write("id,shipment,depot\n1,%036d,EDI\n2,x,GLA\n3,y,EDI\n".formatted(5));
+        table.buildIndex("depot", "depot");
+        table.buildIndex("shipment", "shipment");
+        table.buildIndex("shipment_id", "shipment", "id");
+        List<String> shipments =
+                LongStream.range(0, 41_000).mapToObj("'%036d'"::formatted).toList();
+
+        assertThat(table.post(
+                                "/query",
+                                "{'where': {'or': [{'column': 'shipment', 'in': %s}, {'column': 'depot', 'equals': 'GLA'}]}}"
+                                        .formatted(shipments))
+                        .column("id"))
+                .containsExactly("1", "2");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {COVERING, "'columns': ['codes[]', 'note']"})
     void uploadsThatMultiplyAreTaken(String index) {

@@ -16,8 +16,10 @@ import io.tidemark.timeline.state.Index;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -47,6 +49,9 @@ final class IndexChoice {
     private final long roomForKeys;
     private long keyBytes;
 
+    /** The part of those bytes that each option takes which has yet to be chosen or dropped. */
+    private final Map<AddressSearch, Long> bytesOfOptions = new IdentityHashMap<>();
+
     IndexChoice(PinnedRead read, Query.Memory memory) {
         this.read = read;
         this.memory = memory;
@@ -69,7 +74,17 @@ final class IndexChoice {
 
     /** Empty if no index narrows the filter. The columns are to be read of each row. */
     Optional<Narrowing> choose(Filter filter, List<Column> columns) {
-        return cheapest(options(filter, List.of(), true), filter, columns);
+        return chosen(options(filter, List.of(), true), filter, columns);
+    }
+
+    /** The keys of the others leave room for further parts of the filter. */
+    private Optional<Narrowing> chosen(List<Narrowing> options, Filter filter, List<Column> columns) {
+        Optional<Narrowing> best = cheapest(options, filter, columns);
+        best.ifPresent(one -> one.search().probes().forEach(bytesOfOptions::remove));
+        for (Narrowing option : options) {
+            keyBytes -= Objects.requireNonNullElse(bytesOfOptions.remove(option.search()), 0L);
+        }
+        return best;
     }
 
     Optional<IndexProbe> probeOf(Index index, List<Comparison> comparisons) {
@@ -87,6 +102,12 @@ final class IndexChoice {
                 Set.copyOf(probe.answered()),
                 Set.copyOf(probe.proven()),
                 seeksRecordKeys(index, probe) ? probe::keys : once(() -> read.estimate(search)));
+    }
+
+    private Narrowing option(Index index, IndexProbe probe) {
+        Narrowing option = narrowing(index, probe);
+        bytesOfOptions.put(option.search(), probe.heapBytes());
+        return option;
     }
 
     /** For a search that is repeated, and whose earlier keys are gone. */
@@ -119,7 +140,7 @@ final class IndexChoice {
                 .filter(one -> !Collections.disjoint(one.getValue().answered(), own))
                 .sorted(promising)
                 .limit(carefully ? Long.MAX_VALUE : 1)
-                .map(one -> narrowing(one.getKey(), one.getValue()))
+                .map(one -> option(one.getKey(), one.getValue()))
                 .collect(Collectors.toCollection(ArrayList::new));
         for (Comparison text : own) {
             if (text.condition() instanceof Condition.Contains) {
@@ -201,7 +222,7 @@ final class IndexChoice {
         boolean provenAlone = true;
         boolean provenInCompany = true;
         for (Filter alternative : any.alternatives()) {
-            if (!(cheapest(options(alternative, around, carefully), alternative, List.of())
+            if (!(chosen(options(alternative, around, carefully), alternative, List.of())
                             .orElse(null)
                     instanceof Narrowing part)) {
                 return Optional.empty();
