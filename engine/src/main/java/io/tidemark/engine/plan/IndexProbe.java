@@ -11,6 +11,7 @@ import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.RawText;
 import io.tidemark.format.schema.RowSize;
 import io.tidemark.format.schema.Type;
 import io.tidemark.timeline.state.Following;
@@ -174,7 +175,7 @@ public record IndexProbe(IndexSpec index, List<Comparison> equalities, List<Comp
             KeyRanges kept = new KeyRanges(List.of(startingWith(lead)));
             for (Comparison bound : bounds) {
                 KeyRanges before = kept;
-                kept = new KeyRanges(rangesOf(lead, bound.condition()).stream()
+                kept = new KeyRanges(rangesOf(lead, bound).stream()
                         .flatMap(range -> before.within(range).ranges().stream())
                         .toList());
             }
@@ -226,9 +227,14 @@ public record IndexProbe(IndexSpec index, List<Comparison> equalities, List<Comp
         return leads;
     }
 
-    private List<KeyRange> rangesOf(@Nullable Object[] lead, Condition bound) {
+    private List<KeyRange> rangesOf(@Nullable Object[] lead, Comparison bound) {
         KeyRange nulls = nullAfter(lead);
-        Condition whole = switch (bound) {
+        Condition whole = switch (bound.condition()) {
+            // A function keeps only a prefix of whole characters, and the last bytes may be the first of one.
+            case Condition.Prefix prefix
+            when prefix.leading()[0] instanceof RawText bytes
+                    && !isSame(bound.term(), index.terms().term(lead.length)) ->
+                new Condition.Prefix(append(lead, bytes.leadingCharacters()));
             case Condition.Prefix prefix -> new Condition.Prefix(append(lead, prefix.leading()[0]));
             case Condition.Range range ->
                 new Condition.Range(

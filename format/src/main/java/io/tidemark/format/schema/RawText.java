@@ -32,6 +32,12 @@ public final class RawText {
         return text instanceof RawText raw ? raw.bytes.clone() : Values.utf8((String) text);
     }
 
+    /** Some or all of those before its first byte that is not UTF-8. */
+    public String leadingCharacters() {
+        String shown = toString();
+        return shown.substring(0, shown.indexOf(REPLACEMENT));
+    }
+
     int length() {
         return bytes.length;
     }
