@@ -63,6 +63,10 @@ public final class JsonValues {
 
     /** A flat value to look up; see {@link Values#parseProbe}. */
     public static @Nullable Object parseProbe(Type type, JsonNode json) {
+        // A tree has 10.0 as 1E+1.
+        if (isWhole(type) && json.isBigDecimal() && json.canConvertToLong() && json.canConvertToExactIntegral()) {
+            return Values.parseProbe(type, Long.toString(json.longValue()));
+        }
         try (JsonParser parser = json.traverse()) {
             return parser.nextToken() == JsonToken.VALUE_NULL
                     ? null
@@ -292,7 +296,10 @@ public final class JsonValues {
 
     /** Data frames write a column of whole numbers as 1.0 once it has a null. */
     private static String withoutZeroFraction(Type type, String text) {
-        boolean whole = type == Type.Primitive.LONG || type == Type.Primitive.INT;
-        return whole && text.endsWith(".0") ? text.substring(0, text.length() - 2) : text;
+        return isWhole(type) && text.endsWith(".0") ? text.substring(0, text.length() - 2) : text;
+    }
+
+    private static boolean isWhole(Type type) {
+        return type == Type.Primitive.LONG || type == Type.Primitive.INT;
     }
 }
