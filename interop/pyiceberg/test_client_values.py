@@ -36,7 +36,8 @@ class ClientValuesTest(TableTest):
             self.assertEqual(table.index("by_at").count(tidemark.between(start, datetime.date(2027, 1, 2))), 1)
 
     def test_a_missing_value_does_not_open_a_range(self) -> None:
-        for missing in pandas.NA, pandas.NaT, numpy.datetime64("NaT", "D"), numpy.ma.masked, pa.scalar(None, pa.int8()):
+        of_frames = pandas.NA, pandas.NaT, numpy.datetime64("NaT", "D"), numpy.ma.masked, pa.scalar(None, pa.int8())
+        for missing in None, *of_frames:
             for ends in (1, missing), (missing, 1):
                 with self.subTest(ends), self.assertRaisesRegex(ValueError, "missing"):
                     tidemark.between(*ends)

@@ -41,29 +41,28 @@ def contains(part: object) -> Match:
     return Match({"contains": part})
 
 
-def between(start: object = None, end: object = None) -> Match:
-    """The end is exclusive. None leaves that side open."""
-    # The maximum of an empty column is such a value, and a deletion up to it must not take everything.
-    for side in start, end:
-        if side is not None and to_json(side) is None:
-            raise ValueError(f"A range cannot end at the missing value {side!r}. Give None to leave that side open.")
-    return Match({"from": start, "to": end})
+def between(start: object = ..., end: object = ...) -> Match:
+    """The end is exclusive. A side that is left out is open."""
+    return Match(_ends({"from": start, "to": end}) or {"unbounded": True})
 
 
 def above(value: object) -> Match:
     """Greater than the value."""
-    return Match({"above": _present(value)})
+    return Match(_ends({"above": value}))
 
 
-def through(start: object, end: object) -> Match:
-    """Both ends are inclusive. None leaves the start open."""
-    return Match({"from": None if start is None else _present(start), "through": _present(end)})
+def through(start: object = ..., end: object = ...) -> Match:
+    """Both ends are inclusive. A side that is left out is open."""
+    return Match(_ends({"from": start, "through": end}) or {"unbounded": True})
 
 
-def _present(end: object) -> object:
-    if to_json(end) is None:
-        raise ValueError(f"A range cannot end at the missing value {end!r}.")
-    return end
+def _ends(ends: Mapping[str, object]) -> dict[str, object]:
+    """The maximum of an empty column is a missing value, and a deletion up to it must not take everything."""
+    given = {name: value for name, value in ends.items() if value is not ...}
+    for value in given.values():
+        if to_json(value) is None:
+            raise ValueError(f"A range cannot end at the missing value {value!r}. Leave a side out to leave it open.")
+    return given
 
 
 def is_null() -> Match:

@@ -35,21 +35,43 @@ public final class Match {
         return new Match(Json.object().set("prefix", jsonOf(start)));
     }
 
-    /** {@code from} is inclusive and {@code to} exclusive; null leaves that end open. */
-    public static Match range(@Nullable Object from, @Nullable Object to) {
-        return new Match(Json.object().<ObjectNode>set("from", jsonOf(from)).set("to", jsonOf(to)));
+    /** {@code from} is inclusive and {@code to} exclusive. No end of any range may be null. */
+    public static Match range(Object from, Object to) {
+        return new Match(atLeast(from).json.setAll(below(to).json));
+    }
+
+    /** Both ends are inclusive. */
+    public static Match through(Object from, Object through) {
+        return new Match(atLeast(from).json.setAll(atMost(through).json));
+    }
+
+    public static Match atLeast(Object value) {
+        return endingAt("from", value);
     }
 
     /** Greater than the value. */
     public static Match above(Object value) {
-        return new Match(Json.object().set("above", jsonOf(Objects.requireNonNull(value))));
+        return endingAt("above", value);
     }
 
-    /** Both ends are inclusive; a null start leaves that end open. */
-    public static Match through(@Nullable Object from, Object through) {
-        return new Match(Json.object()
-                .<ObjectNode>set("from", jsonOf(from))
-                .set("through", jsonOf(Objects.requireNonNull(through))));
+    public static Match below(Object value) {
+        return endingAt("to", value);
+    }
+
+    public static Match atMost(Object value) {
+        return endingAt("through", value);
+    }
+
+    /** Every value but null. */
+    public static Match unbounded() {
+        return new Match(Json.object().put("unbounded", true));
+    }
+
+    /** As an open end, a value that went missing would widen the range, and a deletion with it. */
+    private static Match endingAt(String end, Object value) {
+        Objects.requireNonNull(
+                value, "A range cannot end at null. For an open end use atLeast, above, below, atMost or unbounded.");
+        return new Match(Json.object().set(end, jsonOf(value)));
     }
 
     /** Text that has this anywhere in it. A lookup needs an index on trigrams, and takes values for its earlier terms first. */

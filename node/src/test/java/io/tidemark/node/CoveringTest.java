@@ -63,11 +63,11 @@ class CoveringTest {
         assertThat(csv(table.with("Accept", "text/csv").lookup("by_id", "{'from': 0}")))
                 .isEqualTo(scanned);
         List<String> byValue =
-                new ArrayList<>(csv(table.with("Accept", "text/csv").lookup("by_a", "{'from': null}")));
+                new ArrayList<>(csv(table.with("Accept", "text/csv").lookup("by_a", "{'unbounded': true}")));
         byValue.addAll(csv(table.with("Accept", "text/csv").lookup("by_a", "{'is_null': true}")));
         assertThat(byValue).containsExactlyInAnyOrderElementsOf(scanned);
         for (String index : List.of("by_id", "by_a")) {
-            covered(table.lookup(index, "{'from': null}"));
+            covered(table.lookup(index, "{'unbounded': true}"));
             assertThat(table.post("/indexes/" + index + "/verify", "{}")
                             .ok()
                             .get("exact")

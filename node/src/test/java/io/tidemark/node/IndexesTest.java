@@ -102,7 +102,7 @@ class IndexesTest {
             postcode | {'to': 'SW1 2BB'}                              | a d e
             postcode | {'from': 'SW1 2BB'}                            | b
             postcode | {'from': 'Z', 'to': 'A'}                       | ``
-            postcode | {'from': null}                                 | a b d e
+            postcode | {'unbounded': true}                                 | a b d e
             price    | {'equals': '1.5'}                              | a
             price    | {'equals': 1.500}                              | a
             price    | {'equals': '1.501'}                            | ``

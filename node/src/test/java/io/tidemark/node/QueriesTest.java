@@ -8,6 +8,8 @@ import io.tidemark.node.http.Json;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -35,13 +37,14 @@ class QueriesTest {
     private static final String DISTRICT = "{'column': 'district', 'equals': 'd3'}";
 
     private static TestCluster cluster;
+    private static Api api;
     private static Api table;
 
     @BeforeAll
     static void start(@TempDir Path dir) {
         cluster = new TestCluster(dir);
-        table = cluster.start("both", "--set", "upkeep_millis=3600000")
-                .createTable("events", "", "id long", "depot int", "district string", "time long", "note string");
+        api = cluster.start("both", "--set", "upkeep_millis=3600000");
+        table = api.createTable("events", "", "id long", "depot int", "district string", "time long", "note string");
         table.write(IntStream.range(0, ROWS)
                 .mapToObj(i -> "%d,%d,d%d,%d,n%d".formatted(i, i % 50, i % 31, ROWS - i, i % 7))
                 .collect(Collectors.joining("\n", "id,depot,district,time,note\n", "")));
@@ -129,6 +132,64 @@ class QueriesTest {
             """)
     void anErrorNamesItsPlace(String fields, String message) {
         assertThat(query(fields).invalid()).contains(message);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'from': null",
+                "'to': null",
+                "'above': null",
+                "'through': null",
+                "'from': null, 'to': 3",
+                "'from': 3, 'to': null",
+                "'from': 3, 'above': null",
+                "'from': [null]"
+            })
+    void noRouteTakesNullForTheEndOfARange(String range) {
+        query("'where': {'column': 'depot', %s}", range).invalid();
+        table.lookup("depot", "{" + range + "}").invalid();
+        table.post("/deletes", "{'request_id': 'r', 'column': 'depot', " + range + "}")
+                .invalid();
+
+        assertThat(query("'count': true, 'where': {'column': 'depot', 'unbounded': true}")
+                        .ok()
+                        .get("count")
+                        .asInt())
+                .isEqualTo(ROWS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"10.0", "10.00", "1e1"})
+    void aWholeNumberMayEndInZeros(String ten) {
+        assertThat(query("'where': {'column': 'depot', 'equals': %s}", ten).column("id"))
+                .isEqualTo(ids(i -> i % 50 == 10));
+        assertThat(table.lookup("depot", "{'in': [%s]}".formatted(ten)).column("id"))
+                .isEqualTo(ids(i -> i % 50 == 10));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lower", "upper", "no_spaces"})
+    void anIndexOnAFunctionFindsAPrefixThatEndsInsideACharacter(String function) {
+        Api names = api.createTable(function, "", "name string");
+        List<String> all = List.of("ИВАН", "Иван", "Ия", "иван", "И\u2003", "Ив\u2003ан", "Ив\u2022", "I");
+        names.write("name\n" + String.join("\n", all) + "\n");
+        names.buildIndex("by_function", function + "(name)");
+
+        for (String name : all) {
+            byte[] whole = name.getBytes(StandardCharsets.UTF_8);
+            for (int length = 1; length <= whole.length; length++) {
+                byte[] start = Arrays.copyOf(whole, length);
+                String filter = "{'where': {'column': 'name', 'prefix': {'base64': '%s'}}}"
+                        .formatted(Base64.getEncoder().encodeToString(start));
+                assertThat(names.post("/query", filter).column("name"))
+                        .as("%d bytes of %s", length, name)
+                        .isEqualTo(all.stream()
+                                .filter(one -> Arrays.equals(
+                                        start, Arrays.copyOf(one.getBytes(StandardCharsets.UTF_8), start.length)))
+                                .toList());
+            }
+        }
     }
 
     @Test

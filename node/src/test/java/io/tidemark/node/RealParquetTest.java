@@ -145,7 +145,7 @@ class RealParquetTest {
                 .ok();
         table.awaitOutcome("covering");
         List<JsonNode> found = Stream.of(
-                        Json.object().putNull("from"), Json.object().put("is_null", true))
+                        Json.object().put("unbounded", true), Json.object().put("is_null", true))
                 .flatMap(
                         condition -> table
                                 .postExactly(

@@ -119,7 +119,7 @@ public final class ManyFiles {
         expect("files", (long) table.info().files(), (long) lake.files());
         expect(
                 "rows with an id",
-                table.index("id").count(Match.range(0L, null), Read.latest()).count(),
+                table.index("id").count(Match.atLeast(0L), Read.latest()).count(),
                 (long) Math.ceilDiv(lake.files(), LinkedLake.FILES_PER_ID));
         double verify = timed("Verified the index", () -> {
             Verification found = table.index("id").verify();
@@ -187,7 +187,7 @@ public final class ManyFiles {
         writing.stop();
         expect(
                 "the writer's rows",
-                written.index("id").count(Match.range(null, 0L), Read.latest()).count(),
+                written.index("id").count(Match.below(0L), Read.latest()).count(),
                 rows.get());
         return List.of(commits.within(alone), commits.within(beside));
     }

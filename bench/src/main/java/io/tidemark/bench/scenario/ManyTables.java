@@ -167,7 +167,7 @@ public final class ManyTables {
     private int read(SmallTables lake, int number) {
         int least = lake.commitsOf(number);
         long start = System.nanoTime();
-        try (Rows rows = rig.client().table("t" + number).index("id").lookup(Match.range(0L, null))) {
+        try (Rows rows = rig.client().table("t" + number).index("id").lookup(Match.atLeast(0L))) {
             List<Long> ids = rows.stream().map(row -> (Long) row[0]).sorted().toList();
             reads.add(start);
             expect(

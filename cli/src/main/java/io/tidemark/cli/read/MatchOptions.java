@@ -71,9 +71,12 @@ public final class MatchOptions {
         if (prefix != null) {
             given.add(Match.prefix(value(prefix, columnNames)));
         }
-        if (from != null || to != null) {
-            given.add(Match.range(
-                    from == null ? null : value(from, columnNames), to == null ? null : value(to, columnNames)));
+        if (from != null && to != null) {
+            given.add(Match.range(value(from, columnNames), value(to, columnNames)));
+        } else if (from != null) {
+            given.add(Match.atLeast(value(from, columnNames)));
+        } else if (to != null) {
+            given.add(Match.below(value(to, columnNames)));
         }
         if (contains != null) {
             given.add(Match.contains(value(contains, columnNames)));

@@ -130,10 +130,10 @@ public final class SqlFilter {
         return switch (operator) {
             case "=" -> Filter.of(term, Match.equalTo(value));
             case "<>", "!=" -> Filter.not(Filter.of(term, Match.equalTo(value)));
-            case "<" -> Filter.of(term, Match.range(null, value));
-            case "<=" -> Filter.of(term, Match.through(null, value));
+            case "<" -> Filter.of(term, Match.below(value));
+            case "<=" -> Filter.of(term, Match.atMost(value));
             case ">" -> Filter.of(term, Match.above(value));
-            case ">=" -> Filter.of(term, Match.range(value, null));
+            case ">=" -> Filter.of(term, Match.atLeast(value));
             default -> throw invalid(sql, "a filter has no operator " + operator);
         };
     }
@@ -234,7 +234,7 @@ public final class SqlFilter {
             return name.replace(SqlText.ELEMENTS, "[]");
         }
         String quote = name.substring(0, 1);
-        return SqlText.withBackslashes(name.substring(1, name.length() - 1)).replace(quote + quote, quote);
+        return SqlText.nameAsGiven(name.substring(1, name.length() - 1)).replace(quote + quote, quote);
     }
 
     /** None, if the call has more to it than its arguments. */

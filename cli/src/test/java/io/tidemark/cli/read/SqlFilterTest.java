@@ -9,6 +9,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.format.fuzz.Fuzz;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,10 +31,10 @@ class SqlFilterTest {
             status = 'a\\' and value = 'x''y' | {"and":[{"equals":"a\\\\","column":"status"},{"equals":"x'y","column":"value"}]}
             m['it''s'] like '%%x%'          | {"contains":"x","column":"m['it''s']"}
             words(a.m[7]) = 'x'             | {"equals":"x","column":"words(a.m['7'])"}
-            day >= 'x' and 7 = (Hour)       | {"and":[{"from":"x","to":null,"column":"day"},{"equals":7,"column":"Hour"}]}
+            day >= 'x' and 7 = (Hour)       | {"and":[{"from":"x","column":"day"},{"equals":7,"column":"Hour"}]}
             lower(month) in ('x') or year   | {"or":[{"in":["x"],"column":"lower(month)"},{"equals":true,"column":"year"}]}
             "a\\" like 'b\\%' escape '\\'     | {"equals":"b%","column":"a\\\\"}
-            .5 >= a                         | {"from":null,"through":0.5,"column":"a"}
+            .5 >= a                         | {"through":0.5,"column":"a"}
             a = 12345678901234567890.10     | {"equals":12345678901234567890.10,"column":"a"}
             """)
     void saysTheSameAsJson(String sql, String json) {
@@ -59,6 +60,23 @@ class SqlFilterTest {
         assertThatThrownBy(() -> SqlFilter.parse(sql))
                 .isInstanceOf(TidemarkException.class)
                 .hasMessageContaining(message);
+    }
+
+    @Test
+    void aQuotedNameStaysAsItWasGiven() {
+        List<String> pieces = List.of("a", ".", "[", "]", "[]", "'", "\"", "`", "\\", "@", " ", ":", "--", "#$");
+        for (String first : pieces) {
+            for (String second : pieces) {
+                for (String name : List.of(first + second, first + "." + second, "b" + first + "c" + second)) {
+                    String quoted = '"' + name.replace("\"", "\"\"") + '"';
+                    Map.of(quoted, name, "p." + quoted, "p." + name, quoted + ".f", name + ".f")
+                            .forEach((sql, term) -> assertThat(SqlFilter.parse(sql + " = 'x.y'"))
+                                    .as(sql)
+                                    .hasToString(Filter.of(term, Match.equalTo("x.y"))
+                                            .toString()));
+                }
+            }
+        }
     }
 
     @Test

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a lookup's condition, whose values take their types from the index's columns. */
 final class Conditions {
-    private static final List<String> SIMPLE_KINDS = List.of("equals", "in", "prefix", "is_null", "contains");
+    private static final List<String> SIMPLE_KINDS =
+            List.of("equals", "in", "prefix", "is_null", "contains", "unbounded");
     private static final String RANGE = "from/to";
 
     /** A deletion takes neither {@code above} nor {@code through}. */
@@ -70,7 +71,7 @@ final class Conditions {
         }
         if (kinds.size() != 1) {
             throw ErrorCode.INVALID.error(
-                    "Invalid condition: give exactly one of equals, in, prefix, contains, from/to and is_null, not "
+                    "Invalid condition: give exactly one of equals, in, prefix, contains, from/to, unbounded and is_null, not "
                             + kinds);
         }
         return switch (kinds.getFirst()) {
@@ -93,9 +94,15 @@ final class Conditions {
             case "is_null" -> {
                 if (!request.flag("is_null")) {
                     throw ErrorCode.INVALID.error(
-                            "Invalid is_null: it can only be true. For every value but null, give \"from\": null.");
+                            "Invalid is_null: it can only be true. For every value but null, give \"unbounded\": true.");
                 }
                 yield new Condition.IsNull();
+            }
+            case "unbounded" -> {
+                if (!request.flag("unbounded")) {
+                    throw ErrorCode.INVALID.error("Invalid unbounded: it can only be true");
+                }
+                yield new Condition.Range(null, null);
             }
             default ->
                 new Condition.Range(
@@ -115,10 +122,12 @@ final class Conditions {
     }
 
     private static Optional<JsonNode> end(Fields request, String usual, String other) {
-        if (request.value(usual).isPresent() && request.value(other).isPresent()) {
+        Optional<JsonNode> one = request.endOfRange(usual);
+        Optional<JsonNode> another = request.endOfRange(other);
+        if (one.isPresent() && another.isPresent()) {
             throw ErrorCode.INVALID.error("Invalid range: give " + usual + " or " + other + ", not both");
         }
-        return request.value(usual).or(() -> request.value(other));
+        return one.or(() -> another);
     }
 
     private static void checkSpelling(JsonNode value, List<Column> columns, Supplier<InputRules> rules) {

@@ -44,6 +44,7 @@ final class Queries {
                             "above",
                             "to",
                             "through",
+                            "unbounded",
                             "is_null",
                             "contains"))
             .toList();

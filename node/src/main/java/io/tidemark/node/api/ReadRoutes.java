@@ -124,6 +124,7 @@ record ReadRoutes(Server server, Scheduler scheduler, IndexUse use, TimeTravel t
                 "above",
                 "to",
                 "through",
+                "unbounded",
                 "is_null",
                 "contains",
                 "at",

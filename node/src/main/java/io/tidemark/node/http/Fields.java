@@ -36,6 +36,16 @@ public final class Fields {
         return Optional.ofNullable(object.get(name)).filter(value -> !value.isNull());
     }
 
+    /** Here null is refused. As an open end, a value that went missing would widen the range. */
+    public Optional<JsonNode> endOfRange(String name) {
+        if (mentions(name) && value(name).isEmpty()) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid " + name
+                            + " null: no comparison matches null. For an open end leave the field out, as clients do after 0.6.0.");
+        }
+        return value(name);
+    }
+
     public String text(String name) {
         return optionalText(name).orElseThrow(() -> missing(name));
     }

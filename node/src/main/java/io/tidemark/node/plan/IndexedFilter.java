@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 /** Reads a request's filter, and keeps the conditions that a table's ready indexes can answer. */
 record IndexedFilter(List<IndexTerms> indexes) {
     private static final List<String> KINDS = List.of("and", "or", "in", "prefix", "from", "to", "is_null");
+    private static final List<String> ENDS = List.of("from", "to");
     private static final List<String> FIELDS = Stream.concat(
                     KINDS.stream(), Stream.of("field", "functions", "type", "inclusive"))
             .toList();
@@ -43,8 +44,9 @@ record IndexedFilter(List<IndexTerms> indexes) {
 
     Filter parse(JsonNode json) {
         Fields filter = new Fields(json, FIELDS);
-        List<String> kinds =
-                KINDS.stream().filter(kind -> filter.value(kind).isPresent()).toList();
+        List<String> kinds = KINDS.stream()
+                .filter(kind -> (ENDS.contains(kind) ? filter.endOfRange(kind) : filter.value(kind)).isPresent())
+                .toList();
         if (kinds.size() != 1) {
             throw ErrorCode.INVALID.error("Invalid filter: give exactly one of " + KINDS + ", not " + kinds);
         }

@@ -1478,6 +1478,7 @@ components:
         above: {description: "In place of from, and exclusive"}
         to: {description: Exclusive}
         through: {description: "In place of to, and inclusive"}
+        unbounded: {type: boolean, const: true, description: "A range with no ends, which has every value but null. No end may be null."}
         contains: {description: Text that a value has anywhere in it}
         is_null: {type: boolean, const: true}
         at: {$ref: "#/components/schemas/Long"}
@@ -1508,6 +1509,7 @@ components:
         above: {description: "In place of from, and exclusive"}
         to: {description: Exclusive}
         through: {description: "In place of to, and inclusive"}
+        unbounded: {type: boolean, const: true, description: "A range with no ends, which has every value but null. No end may be null."}
         contains: {description: Text that a value has anywhere in it}
         is_null: {type: boolean, const: true}
     Query:
