@@ -137,7 +137,7 @@ class ArchitectureTest {
     @ParameterizedTest
     @CsvSource({
         "IndexFailed, BuildFailures AbortIndex SchemaFollowed",
-        "Cleaned, Cleanup ExpiryProof EarlyExpiry LostReceipts FilesWithdrawn SnapshotsLost",
+        "Cleaned, Cleanup ExpiryProof EarlyExpiry CommitMemory FilesWithdrawn SnapshotsLost",
         "SnapshotsLost, ExpiryProof",
         "FilesWithdrawn, EarlyExpiry"
     })

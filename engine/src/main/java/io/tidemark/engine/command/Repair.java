@@ -5,11 +5,11 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.repair.AbsentStores;
+import io.tidemark.engine.repair.CommitMemory;
 import io.tidemark.engine.repair.FileRepair;
 import io.tidemark.engine.repair.GiveUp;
 import io.tidemark.engine.repair.LivenessRepair;
 import io.tidemark.engine.repair.LostOutputs;
-import io.tidemark.engine.repair.LostReceipts;
 import io.tidemark.engine.repair.RewrittenFiles;
 import java.time.Duration;
 import java.util.List;
@@ -65,7 +65,7 @@ public record Repair(
             if (stuck) {
                 leader.follower().retakeChangedFiles(timeout().dividedBy(2));
             }
-            new LostReceipts(leader.term()).requireNone();
+            new CommitMemory(leader.term()).requireNoneLost();
         } finally {
             leader.jobs().afterRepair();
         }

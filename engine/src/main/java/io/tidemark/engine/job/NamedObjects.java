@@ -90,11 +90,23 @@ public final class NamedObjects {
                         .map(NamedObject.FoundRows::new));
     }
 
-    /** What records deletes, and cannot be made again. */
+    /** What has a twin, since it cannot be made again. */
+    public static Stream<String> allWithTwins(TableState state) {
+        return irreplaceable(
+                state,
+                joined(List.of(
+                        ofLiveness(state),
+                        state.ledger().runsOfRecent().stream().map(NamedObject.Receipts::new),
+                        markers(state.tail().ranks()))));
+    }
+
+    /** Those of them that say which rows are dead. */
     public static Stream<String> twinned(TableState state) {
-        return ofLiveness(state)
-                .filter(object -> object.isIrreplaceableIn(state))
-                .map(NamedObject::location);
+        return irreplaceable(state, ofLiveness(state));
+    }
+
+    private static Stream<String> irreplaceable(TableState state, Stream<NamedObject> objects) {
+        return objects.filter(object -> object.isIrreplaceableIn(state)).map(NamedObject::location);
     }
 
     private static Stream<NamedObject> ofLiveness(TableState state) {

@@ -85,6 +85,16 @@ public record MarkerRuns(Term term) {
 
     /** By instant. Empty if no merge is due. */
     private Map<Long, MarkerRun> toMerge(TableState state) {
+        // A commit's own run lies among the uploads, which may all be in one store.
+        if (term.node().store().health().hasFurtherStores()) {
+            for (Map.Entry<Long, MarkerRun> entry :
+                    state.tail().ranks().markers().entrySet()) {
+                if (entry.getValue().location() instanceof String location
+                        && location.startsWith(state.paths().uploads())) {
+                    return Map.ofEntries(entry);
+                }
+            }
+        }
         long periodMillis = Math.max(1, state.header().retention().requestSeconds() * 1000 / PERIODS_PER_LIFE);
         NavigableMap<Long, List<Map.Entry<Long, MarkerRun>>> periods = new TreeMap<>();
         long heldWeight = 0;

@@ -100,6 +100,13 @@ record StoredMarkers(Storage node, MarkerRun run) {
         }
     }
 
+    void requireWhole() {
+        fromEither(copy -> {
+            readBack(copy);
+            return copy;
+        });
+    }
+
     /** Those of the chosen keys, and perhaps of others of them. */
     List<Marker> among(DigestTable keys, IntPredicate chosen) {
         long[] firsts = node.cache().get(keyOf(-1), () -> fromEither(this::readDirectory), StoredMarkers::bytesOf);

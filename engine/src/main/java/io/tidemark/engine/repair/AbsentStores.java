@@ -125,7 +125,7 @@ public final class AbsentStores {
     }
 
     private static List<String> twinned(TableState state) {
-        return NamedObjects.twinned(state).distinct().toList();
+        return NamedObjects.allWithTwins(state).distinct().toList();
     }
 
     private boolean isLost(String location) {

@@ -1,18 +1,18 @@
 package io.tidemark.engine.repair;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.engine.cleanup.FileVersion;
 import io.tidemark.engine.cleanup.MissingOriginals;
 import io.tidemark.engine.cleanup.ReleasedFiles;
 import io.tidemark.engine.job.Term;
-import io.tidemark.engine.receipts.ReadReceipts;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileQuery;
-import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
@@ -32,28 +32,24 @@ public record GiveUp(Term term, boolean vouched) {
     public void of(List<String> names) {
         TableState state = term.confirmedState();
         Map<String, ReadLiveness> ofDeletes = new LivenessObjects(state).reads();
-        List<ReceiptRun> archive = state.ledger().everyRun();
+        Map<String, StorageTask<Boolean>> ofCommits = CommitMemory.readsOf(state);
         Set<String> locations = new FileNames(term.node().store())
-                .locationsOf(
-                        names,
-                        state,
-                        Stream.concat(
-                                ofDeletes.keySet().stream(), archive.stream().map(ReceiptRun::location)));
+                .locationsOf(names, state, Stream.concat(ofDeletes.keySet().stream(), ofCommits.keySet().stream()));
         ofDeletes.keySet().retainAll(locations);
 
         List<DataFile> files =
                 state.retainedFiles(FileQuery.locatedAt(locations)).toList();
         Map<String, Task<?>> others = new TreeMap<>(ofDeletes);
-        archive.stream()
-                .filter(run -> locations.contains(run.location()))
-                .forEach(run -> others.put(run.location(), new ReadReceipts(run)));
+        ofCommits.keySet().retainAll(locations);
+        FeatureLevel.checkAllows(state.header().level(), ofCommits.values());
+        others.putAll(ofCommits);
         LossInquiry inquiry = new LossInquiry(term, vouched);
         LossInquiry.Proof proof = inquiry.prove(state, files, others);
         inquiry.restore(state, ofDeletes, locations).forEach(ofDeletes::remove);
 
         requireNamedIfInputsAreSound(state, files, names, locations);
         ofDeletes.keySet().removeIf(location -> remakeKeysOfKeptRows(state, location, locations));
-        new LostReceipts(term).giveUp(proof);
+        new CommitMemory(term).giveUp(proof);
         new EarlyExpiry(term).giveUp(files, proof);
         noteForImports(state, files);
         if (!ofDeletes.isEmpty()) {

@@ -7,6 +7,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.format.tail.PartKeys;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes a lost or rotten copy of what records deletes again from its {@linkplain Twins twin}. */
+/** Writes a lost or rotten copy of what records deletes or requests again from its {@linkplain Twins twin}. */
 public final class TwinRepair {
     private static final Logger LOG = LoggerFactory.getLogger(TwinRepair.class);
     private static final int PARALLEL_OBJECTS = 8;
@@ -99,12 +100,13 @@ public final class TwinRepair {
     }
 
     private static Set<String> twinned(TableState state) {
-        return NamedObjects.twinned(state).collect(Collectors.toCollection(TreeSet::new));
+        return NamedObjects.allWithTwins(state).collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** Returns those that have no sound copy. */
     Set<String> mend(TableState state, Set<String> chosen) {
-        Map<String, ReadLiveness> objects = new LivenessObjects(state).reads(FileQuery.withVectorIn(chosen));
+        Map<String, StorageTask<Boolean>> objects = CommitMemory.readsOf(state);
+        objects.putAll(new LivenessObjects(state).reads(FileQuery.withVectorIn(chosen)));
         objects.keySet().retainAll(chosen);
         return term
                 .scheduler()
@@ -118,7 +120,7 @@ public final class TwinRepair {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    List<String> soundCopies(TableState state, String location, ReadLiveness read) {
+    List<String> soundCopies(TableState state, String location, StorageTask<Boolean> read) {
         List<String> copies = List.of(location, Twins.of(location));
         return copies.stream()
                 .filter(copy -> term.readFaults()
@@ -132,7 +134,7 @@ public final class TwinRepair {
                 .toList();
     }
 
-    private boolean mend(TableState state, String location, ReadLiveness read) {
+    private boolean mend(TableState state, String location, StorageTask<Boolean> read) {
         List<String> sound = soundCopies(state, location, read);
         // If cleanup has just been between the two, its next round takes the new copy.
         if (sound.size() == 1) {

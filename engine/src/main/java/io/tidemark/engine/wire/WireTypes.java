@@ -48,6 +48,7 @@ import io.tidemark.engine.lookup.FetchRows;
 import io.tidemark.engine.lookup.ListKeptRanges;
 import io.tidemark.engine.lookup.MapPages;
 import io.tidemark.engine.lookup.ProbeHashes;
+import io.tidemark.engine.merge.ReadMarkers;
 import io.tidemark.engine.plan.ConfirmBounds;
 import io.tidemark.engine.plan.ReadBounds;
 import io.tidemark.engine.receipts.ReadReceipts;
@@ -93,6 +94,7 @@ public final class WireTypes implements Smile.Subtypes {
             FindSuperseded.class,
             ReadLiveness.class,
             ReadReceipts.class,
+            ReadMarkers.class,
             SumFiles.class,
             TakeSurvey.class,
             ListUnnamed.class,

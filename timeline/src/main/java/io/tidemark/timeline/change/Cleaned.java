@@ -1,6 +1,7 @@
 package io.tidemark.timeline.change;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.core.Since;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Ranking;
@@ -13,18 +14,24 @@ import java.util.Objects;
  *
  * @param voidedFiles files of Iceberg clients that may no longer be committed, unless they have been by now
  * @param list the number of the list that names the imported ones among the expired files, or 0
+ * @param keepsMarkers the requests are voided before their time, which says nothing of the markers of their deletes
  */
 public record Cleaned(
         long horizon,
         long voidBefore,
         List<Long> expiredFiles,
         List<String> voidedFiles,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int list)
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int list,
+        @Since(7) boolean keepsMarkers)
         implements Change {
     public static final int LISTS_LEVEL = 5;
 
     public Cleaned(long horizon, long voidBefore, List<Long> expiredFiles, List<String> voidedFiles) {
         this(horizon, voidBefore, expiredFiles, voidedFiles, 0);
+    }
+
+    public Cleaned(long horizon, long voidBefore, List<Long> expiredFiles, List<String> voidedFiles, int list) {
+        this(horizon, voidBefore, expiredFiles, voidedFiles, list, false);
     }
 
     @Override
@@ -54,9 +61,11 @@ public record Cleaned(
         draft.history = draft.history.tailMap(draft.horizon, true);
         draft.snapshots =
                 draft.snapshots.tailMap(Objects.requireNonNullElse(draft.snapshots.floorKey(draft.horizon), 0L), true);
+        if (voidBefore > draft.ledger.voidBefore() && !keepsMarkers) {
+            Ranking ranks = draft.tail.ranks();
+            draft.tail = draft.tail.with(ranks.with(ranks.markers().tailMap(voidBefore, true)));
+        }
         draft.ledger = draft.ledger.voidedBefore(voidBefore).voiding(voidedFiles, draft.instant);
-        Ranking ranks = draft.tail.ranks();
-        draft.tail = draft.tail.with(ranks.with(ranks.markers().tailMap(voidBefore, true)));
 
         for (long id : expiredFiles) {
             DataFile file = draft.files.find(id);
