@@ -1,6 +1,6 @@
 # Forked Python workers shared a connection
 
-**Found by** a tester, with `t-clients/03` and `01`. A client made one call, and the process then forked, as `multiprocessing.Pool` does on Linux. Of 359 acknowledged rows 7 were not in the table, and most lookups gave another key's row.
+**Found by** a tester, with `forks/03` and `01`. A client made one call, and the process then forked, as `multiprocessing.Pool` does on Linux. Of 359 acknowledged rows 7 were not in the table, and most lookups gave another key's row.
 
 **Cause.** Each child inherited the pool's open socket, and whichever read first took a reply. So a worker committed another's part. Only a docstring said that a child needs its own client.
 
