@@ -55,7 +55,7 @@ public final class Overlay {
     private static final Duration CLOCK_MARGIN = Duration.ofSeconds(5);
 
     /** Beyond the reading of its commit. */
-    private static final Duration USUAL_WAIT_FOR_A_CLAIM = Duration.ofMillis(250);
+    private static final Duration USUAL_WAIT_FOR_A_CLAIM = Duration.ofMillis(150);
 
     /** @param after the instant of the snapshot before, which stands for all the files that the step finds */
     private record Key(long after, long name, SnapshotInstants.Next to, String layout, Schema schema) {}

@@ -16,7 +16,7 @@ import java.util.concurrent.Future;
 /** The follower's {@linkplain NameClaims claims} of the names at which one record is to put its snapshots. */
 final class RecordedNames {
     /** Reads wait for this record, and a put that has stalled on one of their servers may hold the name's lock. */
-    private static final Duration PATIENCE = Duration.ofMillis(400);
+    private static final Duration PATIENCE = Duration.ofMillis(300);
 
     private final Scheduler scheduler;
     private final SnapshotsFollowed change;
