@@ -32,6 +32,8 @@ Testers ended nodes of 512 MiB to 1 GiB in thirteen ways, all with allowed reads
 
 Behind those, a wait in a queue that has stood still for 30 s ends with `unavailable`.
 
+Work that can do with less also leaves [a fixed margin](../bugs/builds-and-tails-ended-small-nodes.md) of a small heap.
+
 **What cannot be forgotten.** Each way to read a Parquet file, a vector or the delete log either takes an allowance or makes its own room in `FILE_READERS`. `TextMapper`, windows of addresses and entries, sort keys, tests of rows and `Planner.plan` have no form without one. `ArchitectureTest` forbids a look at the free heap, and lists the classes that may still use `Allowance.CLAIMED` or a `KeyBuffer` with no allowance. That list should only shrink.
 
 ## Options
@@ -50,8 +52,8 @@ Only the chosen ones were built.
 | A build's readers | Queue like any other | Sorts take what is free, and then wait for their readers. |
 | | 48 MiB each in `BUILD_BUFFERS`, never refused, and the rest queues | Chosen. Slots bound their sum, and the main job takes no new wait. |
 
-**Two first tries passed their scripts and were no use.** With its windows counted, the server lived through sixty top-ten queries, but they shared its cores evenly and 58 timed out after 90 s. So a query that has read 32,768 matches now waits its turn among the large reads.
-With their memory queued, only 8 and 10 of twenty updates were acknowledged, since a server gave a command 15 s. A commit of many keys now has a minute more. A repeat that has waited behind its first copy stops at its next charge.
+**Two first tries passed their scripts and were no use.** With its windows counted, the server lived through sixty top-ten queries, but they shared its cores evenly and 58 timed out after 90 s. So a query that has read 32,768 matches now waits its turn among the large reads. On the same busy cores 48 then got their rows, and 12 got 503 after their minute.
+With their memory queued, only 8 and 10 of twenty updates were acknowledged, since a server gave a command 15 s. A commit of many keys now has a minute more. A repeat that has waited behind its first copy stops at its next charge. All twenty then committed.
 
 ## Cost
 
@@ -61,7 +63,10 @@ A reader that is dropped before its end without `close` keeps its claim until it
 ## What remains
 
 - **Messages between nodes** are in no account: `Lane.INTERNAL` claims nothing. One account for all of them is wrong. A forwarded import would hold it while it waits for its workers' reports, which need it too. So a message must show its kind before its body is read, and forwards and reports need an account each.
-- **Open tables, sources' metadata and thread stacks** are in no account.
+- **Open tables, sources' metadata and thread stacks** are in no account. Nor are a deletion's new vector, what a sort reads ahead, a run's encoder, or the pieces that travel inside tasks.
+- **A task that exhausts a heap** still fails no index, and keeps its riders. A worker should report the cause of its last exit, and `Ticket` should make the task anew for each try.
+- **An update keeps its memory while it waits for a deletion.** If it leads, other large commits get 503 after 30 s.
+- **Work holds a turn while it waits for the store.** A store that hangs therefore holds up the large work of other stores, as it did before.
 - **Rows that a reader has returned** are its caller's to count. `ParquetReader.fetch` with no room counts them only until it returns.
 - **Requests still claim estimates** in `SEARCHES` and `LARGE_READS`, beside the real bytes in `PAGES`. They serve as the limit on large reads at once.
 - **Waits have their own limits:** half a second, 30 s and a minute. They should obey one deadline of the request, and end when its caller has left. A read could then wait its turn where it now gets 503. A repeat should join its running copy, and not queue behind it.

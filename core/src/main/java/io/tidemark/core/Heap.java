@@ -13,7 +13,13 @@ import org.jspecify.annotations.Nullable;
  * fit waits in the {@link HeapQueue}, or makes do with less. Small work claims nothing, and so shares no lock.
  */
 public final class Heap {
-    public static final Heap OF_PROCESS = new Heap(Runtime.getRuntime().maxMemory());
+    public static final Heap OF_PROCESS = ofProcess(Runtime.getRuntime().maxMemory());
+
+    /**
+     * A process holds about 100 MiB that grows with no input, and the collector needs unbroken room for a sort's arrays. From 2.5 GiB
+     * on, what lasting work leaves covers both.
+     */
+    private static final long MARGIN_BYTES = 320 << 20;
 
     /** Caches are resized only when the free heap has changed by one such part. */
     private static final int STEPS = 32;
@@ -21,6 +27,7 @@ public final class Heap {
     private static final long A_LITTLE_BYTES = 32 << 20;
 
     private final long bytes;
+    private final long marginBytes;
     private final long[] held = new long[HeapAccount.values().length];
 
     /** With their budgets. It is its own lock, so that claims go on while a cache evicts. */
@@ -31,7 +38,16 @@ public final class Heap {
     private long setAside;
 
     public Heap(long bytes) {
+        this(bytes, 0);
+    }
+
+    private Heap(long bytes, long marginBytes) {
         this.bytes = bytes;
+        this.marginBytes = marginBytes;
+    }
+
+    static Heap ofProcess(long bytes) {
+        return new Heap(bytes, Math.min(MARGIN_BYTES, bytes / 8 * 5));
     }
 
     public long sizeOf(HeapAccount account) {
@@ -47,6 +63,11 @@ public final class Heap {
         return account == null
                 ? Long.MAX_VALUE
                 : Math.min(sizeOf(account) - held[account.ordinal()], freeOf(account.parent));
+    }
+
+    /** What is free for work that can do with less, which leaves the margin alone. */
+    private long spareOf(HeapAccount account) {
+        return Math.min(freeOf(account), freeOf(HeapAccount.ALL) - marginBytes);
     }
 
     /** How many claims are waiting for room. */
@@ -142,12 +163,17 @@ public final class Heap {
                     || change(() -> wanted - claimed + leaving <= freeOf(account) ? wanted : claimed) == wanted;
         }
 
+        /** All or nothing, for what only saves time. */
+        public boolean raiseIfSpare(long wanted) {
+            return wanted <= claimed || change(() -> wanted - claimed <= spareOf(account) ? wanted : claimed) == wanted;
+        }
+
         /** For work that can do with less, but must be done: it gets a little even of a full account. Returns what it has now. */
         public long raiseTowards(long wanted) {
             long least = Math.min(A_LITTLE_BYTES, bytes / 32);
             return wanted <= claimed
                     ? claimed
-                    : change(() -> Math.min(wanted, Math.max(least, claimed + Math.max(0, freeOf(account)))));
+                    : change(() -> Math.min(wanted, Math.max(least, claimed + Math.max(0, spareOf(account)))));
         }
 
         /** For what is in memory already, and so cannot be refused, and for giving back. */

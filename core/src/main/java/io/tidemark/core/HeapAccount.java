@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * add up to more than their parent, so that each can be large while the others are idle.
  *
  * <p>So that no wait goes in a circle, work takes its {@linkplain HeapGate turns} in this order: {@link #SOURCE_CHANGES},
- * {@link #MERGED_WRITES}, {@link #CHECKED_FOOTERS}, {@link #BULK}, {@link #TAIL_HITS}, {@link #FILE_READERS},
- * {@link #DECODED_FOOTERS}.
+ * {@link #MERGED_WRITES}, {@link #CHECKED_FOOTERS}, {@link #BULK}, {@link #TAIL_HITS}, {@link #TAIL_LOADS},
+ * {@link #FILE_READERS}, {@link #DECODED_FOOTERS}.
  */
 public enum HeapAccount {
     ALL(null, 16),
@@ -31,6 +31,8 @@ public enum HeapAccount {
     BULK(ALL, 2),
     /** The keys of whole files, while they are sought in a tail. */
     TAIL_HITS(ALL, 3),
+    /** What sorting a part of a tail takes beyond the tail itself. */
+    TAIL_LOADS(ALL, 1),
     /** What readers of files have decoded, if they cannot start again with less. */
     FILE_READERS(ALL, 4),
     /** Footers whose work waits for nothing but their bytes. */

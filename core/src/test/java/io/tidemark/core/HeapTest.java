@@ -75,6 +75,21 @@ class HeapTest {
     }
 
     @Test
+    void workThatCanDoWithLessLeavesAMarginOfASmallHeapOnly() {
+        Heap small = Heap.ofProcess(512 * MIB);
+        assertThat(small.claim(HeapAccount.BUILD_BUFFERS).raiseIfSpare(64 * MIB))
+                .isTrue();
+        assertThat(small.claim(HeapAccount.SORTS).raiseTowards(256 * MIB)).isEqualTo(128 * MIB);
+        assertThat(small.claim(HeapAccount.BUILD_BUFFERS).raiseIfSpare(MIB)).isFalse();
+        assertThat(small.claim(HeapAccount.PARTS).raiseTo(128 * MIB, 0)).isTrue();
+
+        Heap large = Heap.ofProcess(4096 * MIB);
+        assertThat(large.claim(HeapAccount.BUILD_BUFFERS).raiseIfSpare(1536 * MIB))
+                .isTrue();
+        assertThat(large.claim(HeapAccount.SORTS).raiseTowards(2048 * MIB)).isEqualTo(2048 * MIB);
+    }
+
+    @Test
     void aTurnDoesNotWaitForEverForWhatItsOwnRequestHolds() {
         takeAllUnder(HeapAccount.READS);
         assertThat(takesAllOf(HeapAccount.HUGE_BODIES)).isTrue();

@@ -3,6 +3,7 @@ package io.tidemark.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.SystemScheduler;
+import io.tidemark.node.http.Json;
 import io.tidemark.node.local.ClusterOptions;
 import io.tidemark.node.local.LocalCluster;
 import java.nio.file.Path;
@@ -113,6 +114,23 @@ class GrowingWorkTest {
                         .get("rows")
                         .asLong())
                 .isEqualTo(8 * 8192);
+    }
+
+    @Test
+    void anIndexHasNoMoreTermsThanAWorkerCanRead() {
+        Api table = server.createTable("terms", "", "attrs map<string,string>");
+        table.write("attrs\n{}\n");
+        IntFunction<String[]> terms = count ->
+                IntStream.range(0, count).mapToObj(n -> "attrs['k" + n + "']").toArray(String[]::new);
+        String tooMany = Json.object()
+                .put("name", "more")
+                .set("columns", Json.MAPPER.valueToTree(terms.apply(257)))
+                .toString();
+
+        table.buildIndex("most", terms.apply(256));
+        assertThat(table.tagged().postExactly("/indexes", tooMany).fails(413, "too_large"))
+                .contains("256 terms");
+        table.postExactly("/estimates", tooMany).fails(413, "too_large");
     }
 
     @Test

@@ -73,7 +73,7 @@ final class PieceCache {
         byLocation.computeIfAbsent(part.location(), unused -> new TreeMap<>()).put(part.offset(), part);
         heldBytes += part.size();
         used = true;
-        while (heldBytes > budgetBytes || (claim != null && !claim.raiseTo(heldBytes, 0))) {
+        while (heldBytes > budgetBytes || (claim != null && !claim.raiseIfSpare(heldBytes))) {
             forget(oldestFirst.remove());
         }
         fitClaim();

@@ -1,5 +1,8 @@
 package io.tidemark.format.tail;
 
+import io.tidemark.core.HeapAccount;
+import io.tidemark.core.HeapGate;
+import io.tidemark.core.HeapLimit;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.sort.Strides;
@@ -16,6 +19,12 @@ public final class TailLoader {
 
     private static final int PARALLEL_SEGMENTS = 4;
     private static final int PARALLEL_READS = 96;
+
+    /** Its hash as it was read, and the sort's copy of its entry. */
+    private static final long PASSING_BYTES_PER_KEY = 2L * Long.BYTES;
+
+    /** The newest commits' keys never wait behind a long load. */
+    private static final int KEYS_THAT_TAKE_NO_TURN = 1 << 19;
 
     /** Only this many of a load's last key sets can be fresh. */
     private static final int MOST_FRESH = 256;
@@ -74,6 +83,17 @@ public final class TailLoader {
     }
 
     private TailSegment build(List<TailSegment.Span> spans, Map<KeysRef, long[]> copies, int parallelism) {
+        long keys = spans.stream().mapToLong(TailSegment.Span::count).sum();
+        return keys <= KEYS_THAT_TAKE_NO_TURN
+                ? readAndSort(spans, copies, parallelism)
+                : HeapGate.during(
+                        scheduler,
+                        scheduler.heap().claim(HeapAccount.TAIL_LOADS),
+                        Math.min(PASSING_BYTES_PER_KEY * keys, HeapLimit.MOST_BYTES),
+                        () -> readAndSort(spans, copies, parallelism));
+    }
+
+    private TailSegment readAndSort(List<TailSegment.Span> spans, Map<KeysRef, long[]> copies, int parallelism) {
         List<long[]> hashes = scheduler.map(
                 spans,
                 parallelism,

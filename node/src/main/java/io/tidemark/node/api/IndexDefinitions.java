@@ -19,6 +19,9 @@ final class IndexDefinitions {
     /** They are planned in one locked step, and their builds begin at once. */
     private static final int MOST = 64;
 
+    /** A build holds a reader for each term, and a map's keys give any number of terms. */
+    private static final int MOST_TERMS = 256;
+
     private IndexDefinitions() {}
 
     /** The same in every copy of a request that has a tag. */
@@ -38,6 +41,10 @@ final class IndexDefinitions {
     }
 
     static IndexPlanned of(Fields definition, String requestId) {
+        if (definition.texts("columns").size() > MOST_TERMS) {
+            throw ErrorCode.TOO_LARGE.error("Cannot index more than " + MOST_TERMS
+                    + " terms in one index. Create several indexes, or include the columns that are not searched.");
+        }
         return new IndexPlanned(
                 requestId,
                 definition.text("name"),
