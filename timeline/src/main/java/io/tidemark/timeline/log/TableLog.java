@@ -274,7 +274,7 @@ public final class TableLog {
                 && unbroken
                 && !terms.hasKeysBefore(chain)
                 && checkpointed.getMin() >= firstSlot - 1
-                && !checkpoints.hasKeysBefore(firstSlot - 1)
+                && !checkpoints.hasKeysBefore(Math.max(0, firstSlot - 1))
                 && kept.stream()
                         .allMatch(slot -> read(chain, slot)
                                 .map(bytes -> decode(bytes, describe(slot)).changes().stream()
