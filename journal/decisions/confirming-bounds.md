@@ -4,7 +4,7 @@
 
 ## Options
 
-Only the last was built. The costs of the others are reckoned.
+Only the last was built.
 
 | Option | Cost | Why not |
 | --- | --- | --- |
@@ -24,6 +24,19 @@ The check is by row group, because that is what clients skip by. A file can have
 - Our own files, and columns from paths, cost nothing.
 - On a followed table, a query never used bounds, and is unchanged. A plan whose files the manifests and the index agree on does no more work than before, unless it hands out whole files. It then reads their filtered columns once on each server. Where the manifests drop a file of the index, the plan lists the manifests a second time and keeps it. So `postcode = x AND day > y` now copies all the postcode's rows in the partitions that match, where the bounds of `day` used to spare some.
 - Each of a plan's two steps starts no read after 5 s.
+
+## The cost, measured
+
+An imported table had 600 files of pyarrow and 60 million rows, in a folder. One server and one worker shared three cores of a busy machine. The query counted a range of an unindexed column that lies in one file. These are two runs.
+
+| Query | Seconds |
+| --- | --- |
+| The first, on a cold cluster, which reads the footers and confirms 599 files | 2.7 and 2.8 |
+| Later ones | 0.04 to 0.06 |
+| The first on a new server, from the stored findings | 0.52 and 0.54 |
+| The same filter with no pruning, which is what believing only our own writer would cost each time | 1.2 to 1.8 |
+
+The findings take 3 KB. Nothing was timed on S3, on a followed table, or against 0.6.0.
 
 ## What is left
 

@@ -4,6 +4,7 @@ import io.tidemark.core.CacheKey;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.lookup.ReadWorkers;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.parquet.ParquetSource;
@@ -41,6 +42,7 @@ final class ConfirmedBounds {
 
     private static final int PARALLEL_BLOCKS = 32;
     private static final int FILES_PER_TASK = 16;
+    private static final long ROWS_PER_TASK = 1 << 25;
     private static final int BYTES_PER_FINDING = 64;
 
     private record BlockKey(OwnObject origin) implements CacheKey {}
@@ -195,11 +197,11 @@ final class ConfirmedBounds {
 
     /** In rounds of a task for each worker. The server runs one at a time. */
     private Map<Long, Boolean> read(List<DataFile> files, Column field) {
-        int helpers = files.size() > FILES_PER_TASK && state.header().level() >= ConfirmBounds.LEVEL
+        List<List<DataFile>> tasks = Groups.ofRows(files, ROWS_PER_TASK, FILES_PER_TASK);
+        int helpers = tasks.size() > 1 && state.header().level() >= ConfirmBounds.LEVEL
                 ? Math.min(workers.count(), PARALLEL_BLOCKS)
                 : 0;
-        List<List<ConfirmBounds>> rounds = files.stream()
-                .gather(Gatherers.windowFixed(FILES_PER_TASK))
+        List<List<ConfirmBounds>> rounds = tasks.stream()
                 .map(some -> new ConfirmBounds(sourcesOf(some), field))
                 .gather(Gatherers.windowFixed(Math.max(1, helpers)))
                 .toList();

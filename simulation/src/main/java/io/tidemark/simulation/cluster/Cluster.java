@@ -161,7 +161,7 @@ public final class Cluster {
     }
 
     /** With no faults, so that it cannot land after a later file at the same path. */
-    void putInLake(String location, byte[] bytes) {
+    public void putInLake(String location, byte[] bytes) {
         objects.put(location, bytes);
     }
 

@@ -16,6 +16,12 @@ final class PlanMutations {
                     "End them at that value",
                     new Edit("FileBounds", "return KeyRange.exactly(key).to();", "return key;")),
             new Mutation(
+                            "plan-unconfirmed-bounds",
+                            "Another writer's bounds rule a file out only once they are confirmed",
+                            "Believe them",
+                            new Edit("ConfirmedBounds", "if (!isForeign(file) ||", "if (true ||"))
+                    .shownBy("ConfirmedBoundsTest"),
+            new Mutation(
                     "plan-erased-bounds",
                     "Statistics go once one of their files has expired",
                     "Keep them",
