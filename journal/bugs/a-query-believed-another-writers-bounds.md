@@ -9,3 +9,5 @@
 **Fix.** `FileCondition` is the one test, which answers none, some or all. Another writer's bounds count once `ConfirmedBounds` has read the column. A client gets a copy of a file whose bounds proved false, or a refusal if the copies would be too large. On a followed table the manifests remove no file whose matches an index has counted. [The decision](../decisions/confirming-bounds.md) has the options, the cost and what is left.
 
 **Test.** `FalseBoundsTest` has six files, with true bounds, a false greatest value, a false least value, a false count of nulls, and none. It takes 36 filters through queries, Iceberg plans and deletions, with and without indexes, on an imported and a followed table.
+
+`ConfirmedBoundsTest` has a plan of 39 imported files in the simulation, and notices the mutation `plan-unconfirmed-bounds`. The change at first broke the simulation's own planner, which gave the new test ranges that were not sorted. The product's callers sort theirs.

@@ -18,7 +18,9 @@ import io.tidemark.engine.plan.Selection;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.IndexTerms;
+import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
@@ -172,12 +174,11 @@ final class Planner {
                 || !probe.index().spec().terms().plain()) {
             return Set.copyOf(files);
         }
+        IndexTerms term = IndexTerms.of(List.of(first));
+        KeyRanges sorted = KeyRanges.of(new Condition.Encoded(ranges), "", new IndexSpec(0, Layout.SORTED, term, null));
         Set<Long> admitted = new TreeSet<>(files);
         admitted.removeAll(new FileStatistics(reader, state)
-                .claiming(
-                        FileCondition.Rows.NONE,
-                        new FileCondition(IndexTerms.of(List.of(first)), new KeyRanges(ranges)),
-                        files));
+                .claiming(FileCondition.Rows.NONE, new FileCondition(term, sorted), files));
         world.reachIf(admitted.size() < files.size(), RarePath.FILE_RULED_OUT_BY_STATISTICS);
         return admitted;
     }
