@@ -315,13 +315,23 @@ class FlinkLookupTest {
         List<String> statements = List.of(
                 Flink.addConnector(Launchers.FLINK),
                 Flink.lookupTable("sent", "id INT, sent DATE", cluster.nodes.serverUrls(), "sent"),
-                "CREATE TABLE two (n INT, now AS PROCTIME()) WITH ('connector' = 'datagen', 'fields.n.kind' = 'sequence',"
+                "CREATE TABLE two (n INT, now AS PROCTIME(), due AS TO_DATE('2027-01-0' || CAST(n AS STRING)))"
+                        + " WITH ('connector' = 'datagen', 'fields.n.kind' = 'sequence',"
                         + " 'fields.n.start' = '1', 'fields.n.end' = '2')",
                 "SELECT n, CAST(NULL AS DATE) FROM two" + join + "WHERE sent = '2027-01-02' UNION ALL"
-                        + " SELECT n, sent FROM two LEFT" + join + "AND '2027-01-01' = sent");
+                        + " SELECT n, sent FROM two LEFT" + join + "AND '2027-01-01' = sent UNION ALL"
+                        + " SELECT n, sent FROM two LEFT" + join + "AND '2027-01-02' = sent UNION ALL"
+                        + " SELECT n, sent FROM two" + join + "AND sent = '2027-01-02' AND sent = due");
         try (Flink job = new Flink(Launchers.FLINK, folder.resolve("sent"), Map.of(), statements)) {
             job.awaitEnd(PATIENCE);
-            assertThat(job.rows()).containsExactlyInAnyOrder("+I[2, null]", "+I[1, 2027-01-01]", "+I[2, null]");
+            assertThat(job.rows())
+                    .containsExactlyInAnyOrder(
+                            "+I[2, null]",
+                            "+I[1, 2027-01-01]",
+                            "+I[2, null]",
+                            "+I[1, null]",
+                            "+I[2, 2027-01-02]",
+                            "+I[2, 2027-01-02]");
         }
         assertRefused("sent", "id INT, ts TIMESTAMP(6)", "id = n AND ts = '2027-01-02 10:00:00'", "text in quotes");
     }

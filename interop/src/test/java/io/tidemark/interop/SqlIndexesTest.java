@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -71,11 +72,28 @@ class SqlIndexesTest {
                 folder.resolve("trino"),
                 0,
                 Map.of(
-                        "admin", trinoCatalog(node.url(), "tidemark.token=root"),
-                        "reader", trinoCatalog(node.url(), "tidemark.token=ana"),
-                        "locked", trinoCatalog(node.url(), "tidemark.token=root", "iceberg.security=read_only"),
-                        "stock", Trino.stock(Trino.restCatalog(catalog.uri())),
-                        "away", trinoCatalog(NOWHERE)));
+                        "admin",
+                        trinoCatalog(node.url(), "tidemark.token=root"),
+                        "reader",
+                        trinoCatalog(node.url(), "tidemark.token=ana"),
+                        "locked",
+                        trinoCatalog(node.url(), "tidemark.token=root", "iceberg.security=read_only"),
+                        "stock",
+                        Trino.stock(Trino.restCatalog(catalog.uri())),
+                        "served",
+                        Stream.concat(
+                                        Trino.indexed(
+                                                Trino.restCatalog(
+                                                        node.url() + "/iceberg",
+                                                        "iceberg.rest-catalog.warehouse=manifests",
+                                                        "iceberg.rest-catalog.security=OAUTH2",
+                                                        "iceberg.rest-catalog.oauth2.token=root"),
+                                                List.of(node.url()))
+                                                .stream(),
+                                        Stream.of("tidemark.token=root"))
+                                .toList(),
+                        "away",
+                        trinoCatalog(NOWHERE)));
         sparkStarted.join();
     }
 
@@ -101,6 +119,10 @@ class SqlIndexesTest {
                         "sql.catalog.prod=org.apache.iceberg.spark.SparkCatalog",
                         "sql.catalog.prod.type=rest",
                         "sql.catalog.prod.uri=" + catalog.uri(),
+                        "sql.catalog.served=org.apache.iceberg.spark.SparkCatalog",
+                        "sql.catalog.served.type=rest",
+                        "sql.catalog.served.uri=" + node.url() + "/iceberg",
+                        "sql.catalog.served.token=root",
                         "tidemark.token=root")
                 .forEach(setting -> spark.sql("SET spark." + setting));
     }
@@ -153,6 +175,8 @@ class SqlIndexesTest {
                 .hasMessageContaining("include and max_rows_per_second");
 
         spark.sql("EXPLAIN DROP INDEX code ON " + table);
+        assertThatThrownBy(() -> spark.sql("DROP INDEX IF EXISTS TERMS ON " + table))
+                .hasMessageContaining("but has 'terms'");
         spark.sql("DROP INDEX terms ON " + table);
         spark.sql("DROP INDEX IF EXISTS terms ON " + table);
         assertThatThrownBy(() -> spark.sql("DROP INDEX terms ON " + table)).hasMessageContaining("no index 'terms'");
@@ -181,6 +205,11 @@ class SqlIndexesTest {
                     "SELECT * FROM $t WHERE id % 2 = 0",
                     "SELECT id FROM $t WHERE code = 'c7' UNION ALL SELECT id FROM $t",
                     "SELECT (SELECT sum(id) FROM $t)",
+                    "SELECT a.id FROM $t a JOIN $t b ON a.code = b.code WHERE b.id = 8",
+                    "SELECT id FROM $t WHERE code = (SELECT max(upper(code)) FROM $t WHERE id % 2 = 0)",
+                    "MERGE INTO $t USING (SELECT 'c7' k) ON code = k WHEN NOT MATCHED BY SOURCE AND id = 5 THEN DELETE",
+                    "UPDATE $t SET id = 0",
+                    format.equals("iceberg") ? "SELECT id FROM $t.changes" : "SELECT id FROM $t",
                     "UPDATE $t SET id = 0 WHERE id % 2 = 0")) {
                 assertThatThrownBy(() -> spark.sql(scan.replace("$t", table)), scan)
                         .hasMessageContaining("spark.tidemark.require-index is on. It has no index");
@@ -231,6 +260,53 @@ class SqlIndexesTest {
                 .hasMessageContaining("db.taken, second");
         spark.sql("DROP INDEX id ON prod.db.twice");
         assertThat(client.table("db.taken").indexes()).isEmpty();
+    }
+
+    @Test
+    void aFollowedTableIsKnownUnderItsNameInTidemarksCatalog() {
+        create("prod.db.served", "iceberg");
+        spark.sql("CREATE INDEX id ON prod.db.served (id)");
+        client.follow("served", "ours", "db.served", null);
+        spark.sql("CREATE INDEX code ON served.default.served (code)");
+        client.table("served").index("code").awaitReady();
+
+        assertThat(spark.sql("SHOW INDEXES ON served.default.served").rows())
+                .map(List::getFirst)
+                .containsExactly("code");
+        assertThat(trino.sql("SELECT name FROM served.default.\"served$indexes\"")
+                        .rows())
+                .containsExactly(List.of("code"));
+        spark.sql("SET spark.tidemark.require-index=true");
+        trino.sql("SET SESSION served.require_index = true");
+        try {
+            for (Function<String, QueryShell.Result> engine :
+                    List.<Function<String, QueryShell.Result>>of(spark::sql, trino::sql)) {
+                String query = "SELECT id FROM served.default.served WHERE ";
+                assertThat(engine.apply(query + "code = 'c7'").rows()).containsExactly(List.of("7"));
+                assertThatThrownBy(() -> engine.apply(query + "id % 2 = 0")).hasMessageContaining("Cannot scan");
+            }
+        } finally {
+            spark.sql("SET spark.tidemark.require-index=false");
+        }
+        spark.sql("DROP INDEX IF EXISTS code ON served.default.served");
+        assertThat(client.table("served").indexes()).isEmpty();
+    }
+
+    @Test
+    void aDeltaTableKeepsItsIndexesIfItIsReplacedAndNotIfItIsMadeAnew() throws IOException {
+        String table = " default.remade USING delta LOCATION '${env:LAKE}/remade'" + ROWS;
+        spark.sql("CREATE TABLE" + table);
+        spark.sql("CREATE INDEX id ON default.remade (id)");
+        spark.sql("CREATE OR REPLACE TABLE" + table);
+        assertThat(spark.sql("SHOW INDEXES ON default.remade").rows()).hasSize(1);
+
+        spark.sql("DROP TABLE default.remade");
+        Files.move(folder.resolve("lake/remade"), folder.resolve("lake/dropped"));
+        spark.sql("CREATE TABLE" + table);
+
+        assertThat(spark.sql("SHOW INDEXES ON default.remade").rows()).isEmpty();
+        assertThatThrownBy(() -> spark.sql("CREATE INDEX IF NOT EXISTS id ON default.remade (id)"))
+                .hasMessageContaining("Tidemark has another of that name");
     }
 
     @Test

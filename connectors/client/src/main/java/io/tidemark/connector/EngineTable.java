@@ -1,6 +1,7 @@
 package io.tidemark.connector;
 
 import io.tidemark.core.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -13,14 +14,16 @@ import java.util.stream.Collectors;
  * The table that a statement on indexes names.
  *
  * @param levels its namespaces and its own name, without the engine's name for the catalog
- * @param fields the names of its columns, and of their fields at any depth
+ * @param fields the paths of its columns, and of their fields at any depth. A list adds no step.
  */
-public record EngineTable(Source source, List<String> levels, Set<String> fields) {
+public record EngineTable(Source source, List<String> levels, Set<List<String>> fields) {
     private static final Pattern PLAIN_NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
 
-    /** A map's key, a name in backquotes, or a word with the bracket that makes it a function. */
+    private static final String WORD = "[^\\s.,()\\[\\]'`]++";
+
+    /** A map's key, a name in backquotes, or words with the bracket that makes them a function. */
     private static final Pattern TOKEN =
-            Pattern.compile("'(?:[^']|'')*+'|`((?:[^`]|``)++)`|([^\\s.,()\\[\\]'`]++)(\\s*+\\()?|\\s++");
+            Pattern.compile("'(?:[^']|'')*+'|`((?:[^`]|``)++)`|(" + WORD + "(?:\\s++" + WORD + ")*+)(\\s*+\\()?|\\s++");
 
     /** As {@code follow} takes it. */
     String quotedName() {
@@ -40,14 +43,20 @@ public record EngineTable(Source source, List<String> levels, Set<String> fields
 
     /** SQL ignores the case of names and the spaces between them, and index terms do not. */
     List<String> spelled(List<String> terms) {
-        return terms.stream()
-                .map(term -> fields.contains(term)
-                        ? term
-                        : TOKEN.matcher(term).replaceAll(token -> Matcher.quoteReplacement(spelled(token))))
-                .toList();
+        return terms.stream().map(this::spelled).toList();
     }
 
-    private String spelled(MatchResult token) {
+    private String spelled(String term) {
+        String column = nameWithin(List.of(), term);
+        if (fields.contains(List.of(column))) {
+            return column;
+        }
+        List<String> path = new ArrayList<>();
+        return TOKEN.matcher(term).replaceAll(token -> Matcher.quoteReplacement(spelled(token, path)));
+    }
+
+    /** Adds a name to the path, of which a term has only one. */
+    private String spelled(MatchResult token, List<String> path) {
         if (token.group(3) != null) {
             return token.group(2).toLowerCase(Locale.ROOT) + "(";
         }
@@ -55,7 +64,17 @@ public record EngineTable(Source source, List<String> levels, Set<String> fields
         if (name == null) {
             return token.group().strip();
         }
-        List<String> alike = fields.stream().filter(name::equalsIgnoreCase).toList();
+        String known = nameWithin(path, name);
+        path.add(known);
+        return known;
+    }
+
+    private String nameWithin(List<String> parent, String name) {
+        List<String> alike = fields.stream()
+                .filter(field -> field.subList(0, field.size() - 1).equals(parent))
+                .map(field -> field.get(parent.size()))
+                .filter(name::equalsIgnoreCase)
+                .toList();
         return alike.size() == 1 ? alike.get(0) : name;
     }
 }

@@ -115,10 +115,23 @@ public final class SqlIndexes implements AutoCloseable {
     }
 
     public void drop(String name, boolean ifItExists) {
-        List<String> holders = having(followers(), name);
+        List<String> followers = followers();
+        List<String> holders = having(followers, name);
         if (!holders.isEmpty()) {
             client.table(theOne(holders, "tidemark index drop")).index(name).drop();
-        } else if (!ifItExists) {
+            return;
+        }
+        // SQL's users expect a name's case not to count, and would take silence for a drop.
+        List<String> alike = followers.stream()
+                .flatMap(follower -> client.table(follower).indexes().stream())
+                .map(IndexStatus::name)
+                .filter(name::equalsIgnoreCase)
+                .toList();
+        if (!alike.isEmpty()) {
+            throw ErrorCode.INVALID.error("Table " + table.quotedName() + " has no index '" + name + "', but has '"
+                    + alike.get(0) + "'. Give an index's name in its own case.");
+        }
+        if (!ifItExists) {
             throw ErrorCode.NOT_FOUND.error("Table " + table.quotedName() + " has no index '" + name + "'");
         }
     }

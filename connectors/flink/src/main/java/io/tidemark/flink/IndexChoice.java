@@ -15,7 +15,9 @@ import java.util.stream.Stream;
  * @param keys the join's keys that its first terms are made of
  */
 record IndexChoice(IndexStatus index, List<String> keys) {
-    private static final Pattern CALL = Pattern.compile("\\w+\\((.*)\\)", Pattern.DOTALL);
+    /** These give equal values one entry. An index of words or trigrams has none for the whole value. */
+    private static final Pattern CALL = Pattern.compile("(?:upper|lower|no_spaces)\\((.*)\\)", Pattern.DOTALL);
+
     private static final String NO_KEY = "no plain column of the table is compared with the stream. If the stream's key"
             + " has a wider type, Flink casts the column, so cast the key instead, as in t.id = CAST(s.id AS INT).";
 

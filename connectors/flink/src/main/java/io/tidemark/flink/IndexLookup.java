@@ -8,10 +8,8 @@ import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.RawText;
-import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -55,12 +53,8 @@ final class IndexLookup {
     /** Empty if no row can match. It shares no memory with Flink's row, which may be used again. */
     Optional<List<Object>> keyOf(GenericRowData values) {
         List<Object> key = new ArrayList<>(keysInRow.length);
-        int given = keysInRow.length - join.days().size();
         for (int i = 0; i < keysInRow.length; i++) {
-            Type type = columns.get(keysInRow[i]).type();
-            Object text = i < given
-                    ? KeyTexts.ofFlinks(type, values.getField(i))
-                    : KeyTexts.ofOurs(type, join.days().get(i - given));
+            Object text = KeyTexts.ofFlinks(columns.get(keysInRow[i]).type(), values.getField(i));
             if (text == null) {
                 return Optional.empty();
             }
@@ -95,7 +89,7 @@ final class IndexLookup {
                 Collection<RowData> matches = found.get(key);
                 if (matches != null) {
                     requireDeclaredNulls(row);
-                    matches.add(FlinkValues.rowOf(columns, Arrays.copyOf(row, join.shown())));
+                    matches.add(FlinkValues.rowOf(columns, row));
                 }
             }
         }

@@ -7,7 +7,6 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.flink.table.api.ValidationException;
@@ -34,7 +33,7 @@ final class TidemarkTableSource implements LookupTableSource, SupportsProjection
     private final TableOptions options;
     private final Set<String> constants;
     /** The dates that must equal a literal in quotes. */
-    private final List<Map.Entry<String, LocalDate>> days = new ArrayList<>();
+    private final Set<String> days = new HashSet<>();
     /** The other columns that must, though they hold no text. */
     private final Set<String> quoted = new HashSet<>();
 
@@ -56,8 +55,10 @@ final class TidemarkTableSource implements LookupTableSource, SupportsProjection
                         + " in DATE '2027-01-02' or TIMESTAMP '2027-01-02 10:00:00.000000'.");
             }
         }
-        for (Map.Entry<String, LocalDate> day : days) {
-            join = join.onDay(day.getKey(), day.getValue());
+        if (!keys.containsAll(days)) {
+            throw join.refusal(
+                    "its plan lacks the condition on " + days + ". If an earlier release compiled it, compile"
+                            + " it again. Otherwise give the literal its type, as in DATE '2027-01-02'.");
         }
         try (TidemarkClient client =
                 options.client().patience(PLANNING_PATIENCE).build()) {
@@ -77,8 +78,9 @@ final class TidemarkTableSource implements LookupTableSource, SupportsProjection
     }
 
     /**
-     * Flink passes {@code status = 'lost'} off as one more key, and only this tells them apart. It still applies every filter
-     * itself, but for a day in quotes, for which it would generate code that does not compile.
+     * Flink passes {@code status = 'lost'} off as one more key, and only this tells them apart. Every filter must stay in
+     * its plan, or it would take two joins that differ in one for the same. A day in quotes goes back as a date, since Flink
+     * would generate code for that text which does not compile.
      */
     @Override
     public Result applyFilters(List<ResolvedExpression> filters) {
@@ -94,8 +96,11 @@ final class TidemarkTableSource implements LookupTableSource, SupportsProjection
                 if (isText(literal) && !isText(column)) {
                     LocalDate day = dayIn(literal, column);
                     if (day != null) {
-                        days.add(Map.entry(column.getName(), day));
-                        remaining.remove(filter);
+                        days.add(column.getName());
+                        remaining.set(
+                                remaining.indexOf(filter),
+                                call.replaceArgs(
+                                        List.of(column, new ValueLiteralExpression(day)), call.getOutputDataType()));
                     } else {
                         quoted.add(column.getName());
                     }

@@ -57,6 +57,17 @@ class IndexChoiceTest {
     }
 
     @Test
+    void anIndexOfWordsOrTrigramsFitsNoJoin() {
+        add("words", "sorted", "words(b)");
+        add("trigrams", "sorted", "trigrams(lower(b))");
+        assertThatThrownBy(() -> chosen("b")).hasMessageContaining("no ready index fits");
+        add("whole", "sorted", "b");
+        assertThat(chosen("b")).isEqualTo("whole");
+        named = "words";
+        assertThatThrownBy(() -> chosen("b")).hasMessageContaining("no ready index named 'words' fits");
+    }
+
+    @Test
     void aJoinWithNoKeyBlamesTheCastAndNoIndex() {
         add("fine", "sorted", "a");
         assertThatThrownBy(this::chosen).hasMessageContaining("cast the key").hasMessageNotContaining("index");

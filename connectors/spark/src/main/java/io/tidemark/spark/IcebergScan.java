@@ -19,6 +19,7 @@ import org.apache.iceberg.Partitioning;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.common.DynFields;
 import org.apache.iceberg.common.DynMethods;
 import org.apache.iceberg.spark.SparkUtil;
 import org.apache.iceberg.types.Type;
@@ -46,6 +47,7 @@ final class IcebergScan implements SourceScan<FileScanTask> {
     private static final String SCAN = "SparkScan";
     private static final String PLANNED_SCAN = "SparkPartitioningAwareScan";
     private static final String QUERY_SCAN = "SparkBatchQueryScan";
+    private static final String CHANGES_SCAN = "SparkChangelogScan";
 
     private final DataSourceV2ScanRelation leaf;
 
@@ -60,8 +62,19 @@ final class IcebergScan implements SourceScan<FileScanTask> {
                 .build(leaf.scan());
     }
 
+    private boolean is(String kind) {
+        return leaf.scan().getClass().getSimpleName().equals(kind);
+    }
+
+    private <T> T field(String name) {
+        return DynFields.builder()
+                .hiddenImpl(leaf.scan().getClass(), name)
+                .<T>build(leaf.scan())
+                .get();
+    }
+
     private Table table() {
-        return method(SCAN, "table").invoke();
+        return is(CHANGES_SCAN) ? field("table") : method(SCAN, "table").invoke();
     }
 
     private Schema projection() {
@@ -84,17 +97,31 @@ final class IcebergScan implements SourceScan<FileScanTask> {
 
     @Override
     public Source source() {
-        if (leaf.scan().getClass().getSimpleName().equals("SparkCopyOnWriteScan")) {
-            throw new NoIndex("this scan copies the files that have matches");
+        if (isRewritten()) {
+            throw new NoIndex(
+                    "this scan copies the files that have matches, or all if the statement may change any row");
         }
-        return searchedTable().orElseThrow(() -> new NoIndex("this scan does not read the rows of one snapshot"));
+        return searchedTable()
+                .filter(unused -> is(QUERY_SCAN))
+                .orElseThrow(() -> new NoIndex("this scan does not read the rows of one snapshot"));
     }
 
     @Override
     public Optional<Source> searchedTable() {
-        return leaf.scan().getClass().getSimpleName().equals(QUERY_SCAN) && table() instanceof BaseTable
+        boolean searches = is(QUERY_SCAN) || isRewritten() || (is(CHANGES_SCAN) && field("startSnapshotId") == null);
+        return searches && table() instanceof BaseTable
                 ? Optional.of(Source.iceberg(table().uuid().toString(), table().location()))
                 : Optional.empty();
+    }
+
+    @Override
+    public boolean isRewritten() {
+        return is("SparkCopyOnWriteScan");
+    }
+
+    @Override
+    public boolean readsStoredFiles() {
+        return is(CHANGES_SCAN) ? table().currentSnapshot() != null : SourceScan.super.readsStoredFiles();
     }
 
     @Override

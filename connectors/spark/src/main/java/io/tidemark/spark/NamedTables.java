@@ -40,7 +40,7 @@ final class NamedTables {
         while (plan instanceof SubqueryAlias alias) {
             plan = alias.child();
         }
-        Set<String> fields = fieldsIn(plan.schema()).collect(Collectors.toSet());
+        Set<List<String>> fields = fieldsIn(plan.schema(), List.of()).collect(Collectors.toSet());
         if (plan instanceof DataSourceV2Relation relation
                 && relation.table().getClass().getName().equals("org.apache.iceberg.spark.source.SparkTable")) {
             return Iceberg.tableOf(relation, fields);
@@ -53,16 +53,19 @@ final class NamedTables {
         return Optional.empty();
     }
 
-    private static Stream<String> fieldsIn(DataType type) {
+    private static Stream<List<String>> fieldsIn(DataType type, List<String> parent) {
         if (type instanceof StructType struct) {
-            return Stream.of(struct.fields())
-                    .flatMap(field -> Stream.concat(Stream.of(field.name()), fieldsIn(field.dataType())));
+            return Stream.of(struct.fields()).flatMap(field -> {
+                List<String> path =
+                        Stream.concat(parent.stream(), Stream.of(field.name())).toList();
+                return Stream.concat(Stream.of(path), fieldsIn(field.dataType(), path));
+            });
         }
-        return type instanceof ArrayType list ? fieldsIn(list.elementType()) : Stream.empty();
+        return type instanceof ArrayType list ? fieldsIn(list.elementType(), parent) : Stream.empty();
     }
 
     private static final class Iceberg {
-        static Optional<EngineTable> tableOf(DataSourceV2Relation relation, Set<String> fields) {
+        static Optional<EngineTable> tableOf(DataSourceV2Relation relation, Set<List<String>> fields) {
             if (!(((SparkTable) relation.table()).table() instanceof BaseTable table)) {
                 return Optional.empty();
             }
@@ -76,7 +79,7 @@ final class NamedTables {
     }
 
     private static final class Delta {
-        static EngineTable tableOf(LogicalRelation relation, HadoopFsRelation files, Set<String> fields) {
+        static EngineTable tableOf(LogicalRelation relation, HadoopFsRelation files, Set<List<String>> fields) {
             TahoeFileIndex index = (TahoeFileIndex) files.location();
             return new EngineTable(
                     Source.delta(index.metadata().id(), index.path().toString()),

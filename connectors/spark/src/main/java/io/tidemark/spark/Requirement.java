@@ -3,10 +3,13 @@ package io.tidemark.spark;
 import io.tidemark.connector.Source;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
+import org.apache.spark.sql.catalyst.expressions.DynamicPruning;
+import org.apache.spark.sql.catalyst.plans.logical.Filter;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 
@@ -32,11 +35,22 @@ final class Requirement {
 
     static void check(LogicalPlan plan) {
         if (Settings.requiresIndex(plan.conf())) {
+            Set<LogicalPlan> chosen = Collections.newSetFromMap(new IdentityHashMap<>());
             Scala.nodes(plan)
-                    .filter(node -> node.getTagValue(MET).isEmpty())
+                    .filter(Requirement::choosesFiles)
+                    .forEach(filter -> chosen.add(filter.children().head()));
+            Scala.nodes(plan)
+                    .filter(node -> node.getTagValue(MET).isEmpty() && !chosen.contains(node))
                     .flatMap(node -> SourceScan.of(node).stream())
                     .forEach(Requirement::check);
         }
+    }
+
+    /** Above the scan that a change rewrites, such a filter holds the search for its files, which is checked in its place. */
+    private static boolean choosesFiles(LogicalPlan node) {
+        return node instanceof Filter filter
+                && Scala.parts(filter).anyMatch(DynamicPruning.class::isInstance)
+                && SourceScan.of(filter.child()).filter(SourceScan::isRewritten).isPresent();
     }
 
     private static void check(SourceScan<?> scan) {
@@ -45,7 +59,7 @@ final class Requirement {
                         .map(FOUND_BY_CHANGES::get)
                         .filter(found -> found.contains(source))
                         .isEmpty());
-        if (table.isPresent() && !scan.files().isEmpty()) {
+        if (table.isPresent() && scan.readsStoredFiles()) {
             String reason = Explanation.linesOf(scan.leaf()).stream()
                     .map(line -> line.substring(scan.name().length() + 2))
                     .findFirst()

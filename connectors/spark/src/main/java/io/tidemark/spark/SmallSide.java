@@ -1,5 +1,6 @@
 package io.tidemark.spark;
 
+import io.tidemark.connector.IndexRequired;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
@@ -104,6 +105,7 @@ final class SmallSide {
             throw new NoIndex("the other side is not deterministic");
         }
         if (rows == null) {
+            requireNoScan(core);
             refusal = "the other side is not small";
             rows = evaluate(RuntimeFilters.without(core), scanBytes, maxRows)
                     .orElseThrow(() -> new NoIndex("the other side is not small"));
@@ -113,6 +115,15 @@ final class SmallSide {
         return rows.stream()
                 .<@Nullable Object>map(row -> InternalRow.copyValue(bound.eval(row)))
                 .toList();
+    }
+
+    /** That need not fail the query, since a filter or another join may yet narrow this side. */
+    private static void requireNoScan(LogicalPlan core) {
+        try {
+            Requirement.check(core);
+        } catch (IndexRequired e) {
+            throw new NoIndex("the other side needs an index too. " + e.getMessage());
+        }
     }
 
     private static Optional<List<InternalRow>> evaluate(LogicalPlan core, double scanBytes, int maxRows) {

@@ -1,6 +1,7 @@
 package io.tidemark.spark;
 
 import io.tidemark.connector.Filter;
+import io.tidemark.connector.Locations;
 import io.tidemark.connector.PlanRequest;
 import io.tidemark.connector.Source;
 import java.util.ArrayList;
@@ -60,8 +61,18 @@ interface SourceScan<F> {
     /** @throws NoIndex if this is not a plain read of one snapshot */
     Source source();
 
-    /** The table in which it looks for rows, whether or not an index could help. Empty for a stream, metadata, or a copy of chosen files. */
+    /** The table in which it looks for rows, whether or not an index could help. Empty for a stream, metadata, a range of commits, or a procedure's files. */
     Optional<Source> searchedTable();
+
+    /** Whether a change replaces each file that it reads. */
+    default boolean isRewritten() {
+        return false;
+    }
+
+    /** False if it has no file, or if Tidemark's catalog has planned it through an index, and so made copies of rows. */
+    default boolean readsStoredFiles() {
+        return !files().isEmpty() && files().stream().map(this::location).noneMatch(Locations::isCopy);
+    }
 
     /** False if the source has taken over a condition, which Spark then need not keep in the plan. */
     boolean hasAllRows();

@@ -12,12 +12,13 @@ import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.classloader.ThreadContextClassLoader;
 import io.trino.spi.connector.ConnectorSession;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
 /** Leads from Trino's tables to their indexes. */
@@ -37,10 +38,19 @@ final class EngineTables {
                     // Trino has the levels of a nested namespace in one name.
                     Stream.concat(Stream.of(handle.getSchemaName().split("\\.")), Stream.of(handle.getTableName()))
                             .toList(),
-                    TypeUtil.indexById(table.schema().asStruct()).values().stream()
-                            .map(Types.NestedField::name)
-                            .collect(Collectors.toSet()));
+                    fieldsIn(table.schema().asStruct(), List.of()).collect(Collectors.toSet()));
         }
+    }
+
+    private static Stream<List<String>> fieldsIn(Type type, List<String> parent) {
+        if (type instanceof Types.StructType struct) {
+            return struct.fields().stream().flatMap(field -> {
+                List<String> path =
+                        Stream.concat(parent.stream(), Stream.of(field.name())).toList();
+                return Stream.concat(Stream.of(path), fieldsIn(field.type(), path));
+            });
+        }
+        return type instanceof Types.ListType list ? fieldsIn(list.elementType(), parent) : Stream.empty();
     }
 
     static <T> T withIndexes(PlanClient client, EngineTable table, Function<SqlIndexes, T> statement) {

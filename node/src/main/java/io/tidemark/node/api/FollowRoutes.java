@@ -38,7 +38,7 @@ record FollowRoutes(NodeContext context, Server server, SourceDirectory sources)
     private static final Logger LOG = LoggerFactory.getLogger(FollowRoutes.class);
 
     List<Route> routes() {
-        EngineTables engines = new EngineTables(context.sources(), sources);
+        EngineTables engines = new EngineTables(context, server, sources);
         return List.of(
                 Route.json("POST", "/v1/plans/tables", Lane.LOOKUP, engines::tables)
                         .hidingOtherTables()

@@ -2,32 +2,54 @@ package io.tidemark.node.plan;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.source.SourceHead;
-import io.tidemark.engine.source.Sources;
 import io.tidemark.iceberg.follow.SourcePaths;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.SourceName;
+import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
 /** Tells a connector what the cluster calls an engine's table, so that SQL can manage its indexes. */
-public record EngineTables(Sources sources, SourceDirectory directory) {
+public record EngineTables(NodeContext context, Server server, SourceDirectory directory) {
     /** Those that follow this very copy of the source. */
     public Object tables(Exchange exchange) {
         SourceId source = SourceId.in(exchange.fields("source"));
         return Map.of(
                 "tables",
                 directory.tablesOf(source, exchange.visit().caller()::sees).stream()
-                        .filter(table -> !(table.following() instanceof Following following)
-                                || SourceId.placeOf(following, directory.allowed())
-                                        .map(source.place(directory.allowed())::equals)
-                                        .orElse(true))
+                        .filter(table -> isOf(table, source))
                         .map(table -> table.name())
                         .sorted()
                         .toList());
+    }
+
+    /** A follower that differs may only be behind a move or a replacement of its source. */
+    private boolean isOf(TableState table, SourceId source) {
+        if (!(table.following() instanceof Following following)
+                || SourceId.placeOf(following, directory.allowed()).isEmpty()
+                || source.isFollowedBy(table, context.store(), directory.allowed())) {
+            return true;
+        }
+        try {
+            if (!source.delta()) {
+                return isSame(context.sources().look(following.source()), source);
+            }
+            // Only the commits since show whether it is still one table.
+            TableState latest = context.scheduler().await(server.source(table).beginLatest());
+            return source.isFollowedBy(latest, context.store(), directory.allowed());
+        } catch (TidemarkException e) {
+            if (e.code() == ErrorCode.NOT_FOUND
+                    || String.valueOf(e.getMessage()).contains(String.valueOf(following.replaced().getMessage()))) {
+                return false;
+            }
+            throw e;
+        }
     }
 
     /** The catalog through which an Iceberg table can be followed. An engine has its own name for that. */
@@ -36,9 +58,9 @@ public record EngineTables(Sources sources, SourceDirectory directory) {
         SourceId source = SourceId.in(request);
         String name = request.text("name");
         List<String> findings = new ArrayList<>();
-        for (String catalog : sources.catalogs().names()) {
+        for (String catalog : context.sources().catalogs().names()) {
             try {
-                if (isSame(sources.look(new SourceName(catalog, name)), source)) {
+                if (isSame(context.sources().look(new SourceName(catalog, name)), source)) {
                     return Map.of("catalog", catalog);
                 }
                 findings.add("Catalog '" + catalog + "' has another table of that name.");

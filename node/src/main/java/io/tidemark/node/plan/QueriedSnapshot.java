@@ -32,7 +32,7 @@ record QueriedSnapshot(
                 ? caughtUp(first)
                 : first;
         long at = instantIn(table).orElseThrow(() -> unknown("has expired, is on a branch, or is another copy's"));
-        if (table.following() instanceof Following following && !isSameCopy(following)) {
+        if (table.following() instanceof Following following && !isSameCopy(table, following)) {
             throw unknown("is of another copy of the table");
         }
         if (table.following() != null && request.value("name_mapping").isPresent() && !isBoundAsQueried(table)) {
@@ -59,11 +59,9 @@ record QueriedSnapshot(
                         .isPresent();
     }
 
-    private boolean isSameCopy(Following following) {
+    private boolean isSameCopy(TableState table, Following following) {
         if (source.delta()) {
-            // The notes have the id that a replacement has given it.
-            return (following.uuid().equals(source.id())
-                            || following.noted().memory().contains("\"" + source.id() + "\""))
+            return source.isFollowedBy(table, node.store(), allowed)
                     && request.optionalText("manifest_list")
                             .map(commit -> hasCommit(following, commit))
                             .orElse(true);
@@ -72,7 +70,7 @@ record QueriedSnapshot(
         return request.optionalText("manifest_list")
                 .filter(_ -> latest.id() == id)
                 .map(SourcePaths.manifestListOf(latest)::equals)
-                .orElseGet(() -> SourceId.placeOf(following, allowed).equals(Optional.of(source.place(allowed))));
+                .orElseGet(() -> source.isFollowedBy(table, node.store(), allowed));
     }
 
     /** One path can name a table here and its copy at the engine's endpoint. */

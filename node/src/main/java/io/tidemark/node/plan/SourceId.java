@@ -10,10 +10,12 @@ import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
 import java.nio.file.InvalidPathException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** A table as an engine knows it. Copies of a table share its id, so that alone proves nothing of its rows. */
@@ -47,6 +49,17 @@ public record SourceId(boolean delta, String id, String location) {
         } catch (InvalidPathException e) {
             throw ErrorCode.INVALID.error("Invalid location: " + e.getReason(), e);
         }
+    }
+
+    /** Whether the engine means the source that a follower has: at its own place, or at the one that our catalog gives for it. */
+    boolean isFollowedBy(TableState table, ObjectStore store, ImportPolicy allowed) {
+        Following following = Objects.requireNonNull(table.following());
+        if (delta) {
+            // The notes have the id that a replacement has given it.
+            return following.uuid().equals(id) || following.noted().memory().contains("\"" + id + "\"");
+        }
+        return location.equals(IcebergPaths.of(store, table.paths().incoming()))
+                || placeOf(following, allowed).equals(Optional.of(place(allowed)));
     }
 
     /** The folder of a followed table's source. */
