@@ -348,6 +348,98 @@ class SqlIndexesTest {
                 .hasMessageContaining("does not exist");
     }
 
+    @ParameterizedTest
+    @CsvSource({"copy-on-write, 2", "merge-on-read, 3"})
+    void falseBoundsHideNothingThatAnIndexHasFound(String mode, int format) throws IOException {
+        String name = "db.bounds" + format;
+        spark.sql(
+                ("CREATE TABLE prod.%s (id bigint, depot string, part int) USING iceberg PARTITIONED BY (part) TBLPROPERTIES"
+                                + " ('format-version' = '2', 'write.delete.mode' = '$m', 'write.merge.mode' = '$m', 'write.update.mode' = '$m')")
+                        .formatted(name)
+                        .replace("$m", mode));
+        spark.sql("INSERT INTO prod." + name + " SELECT id, concat('X', id), 0 FROM range(100, 20000, 1, 1)");
+        for (int part = 1; part <= 5; part++) {
+            FalseBounds.write(folder.resolve("lake/" + name + "/part=" + part + "/" + part + ".parquet"));
+        }
+        spark.sql("CALL prod.system.add_files('" + name + "', '`parquet`.`file://" + folder.resolve("lake/" + name)
+                + "`')");
+        spark.sql("ALTER TABLE prod." + name + " SET TBLPROPERTIES ('format-version' = '" + format + "')");
+        // Each file then has a deletion vector, which a later change must keep. A rewrite would mend the bounds.
+        int deleted = mode.equals("merge-on-read") ? 1 : 0;
+        spark.sql("DELETE FROM prod." + name + " WHERE id = " + deleted);
+        assertThat(trino.sql("SELECT id FROM stock." + name + " WHERE depot = 'YRK'")
+                        .rows())
+                .isEmpty();
+        spark.sql("CREATE INDEX depot ON prod." + name + " (depot)");
+        client.table(name).index("depot").awaitReady();
+        Function<String, List<List<String>>> inSpark =
+                sql -> spark.sql(sql.replace("$t", "prod." + name)).rows();
+        Function<String, List<List<String>>> inTrino =
+                sql -> trino.sql(sql.replace("$t", "admin." + name)).rows();
+        String found = "SELECT part FROM $t WHERE depot = 'YRK' ORDER BY part";
+        await().atMost(Duration.ofMinutes(1))
+                .until(() ->
+                        inSpark.apply(found).size() == 5 && inTrino.apply(found).size() == 5);
+
+        assertSoftly(softly -> {
+            for (String query : List.of(
+                    "SELECT part FROM $t WHERE depot = 'YRK' AND part = 2",
+                    "SELECT part FROM $t WHERE depot LIKE 'Y%' AND part = 2 AND id = 3",
+                    "SELECT part FROM $t WHERE depot > 'Y' AND part > 1 AND part < 3")) {
+                softly.assertThat(inSpark.apply(query)).as(query).containsExactly(List.of("2"));
+                softly.assertThat(inTrino.apply(query)).as(query).containsExactly(List.of("2"));
+            }
+        });
+        spark.sql("DELETE FROM prod." + name + " WHERE depot = 'YRK' AND part = 1");
+        spark.sql(
+                "MERGE INTO prod." + name
+                        + " USING (SELECT 'YRK' k) ON depot = k AND depot > 'Y' AND part = 2 WHEN MATCHED THEN UPDATE SET id = 4");
+        spark.sql("UPDATE prod." + name + " SET id = 5 WHERE depot = 'YRK' AND part = 3");
+        assertThat(inTrino.apply(found)).hasSize(4);
+        trino.sql("DELETE FROM admin." + name + " WHERE depot = 'YRK' AND part = 4");
+
+        assertThat(trino.sql("SELECT part, sum(id) - " + (1 - deleted) + " FROM stock." + name
+                                + " WHERE part > 0 GROUP BY part ORDER BY part")
+                        .rows())
+                .map(row -> String.join(":", row))
+                .containsExactly("1:2", "2:6", "3:7", "4:2", "5:5");
+    }
+
+    @Test
+    void falseBoundsInDeltasLogHideNothingFromAQuery() throws IOException {
+        Path place = folder.resolve("lake/false bounds");
+        String table = "delta.`" + place + "`";
+        spark.sql("CREATE TABLE " + table + " USING delta PARTITIONED BY (part)"
+                + " AS SELECT id, concat('X', id) depot, 0 part FROM range(100, 20000, 1, 1)");
+        StringBuilder commit = new StringBuilder();
+        for (int part = 1; part <= 3; part++) {
+            commit.append("""
+                    {"add": {"path": "%d/a%%20b+.parquet", "partitionValues": {"part": "%d"}, "size": %d, "modificationTime": 1, \
+                    "dataChange": true, "stats": "{'numRecords': 3, 'minValues': {'depot': 'EDI'}, 'maxValues': {'depot': '%s'}, 'nullCount': {'depot': 0}}"}}
+                    """.replace("'", "\\\"").formatted(
+                    part,
+                    part,
+                    Files.size(FalseBounds.write(place.resolve(part + "/a b+.parquet"))),
+                    part == 3 ? "ZZZ" : "GLA"));
+        }
+        Files.writeString(place.resolve("_delta_log/%020d.json".formatted(1)), commit);
+        String query = " FROM " + table + " WHERE depot = 'YRK' AND part = 2";
+        assertThat(spark.sql("SELECT id" + query).rows()).isEmpty();
+        client.followDelta("false_bounds", place.toUri().toString(), null)
+                .createIndex(IndexDefinition.of("depot", "depot"))
+                .awaitReady();
+
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(
+                        () -> assertThat(spark.sql("SELECT id" + query).rows()).containsExactly(List.of("3")));
+        // Spark must read this column from the file.
+        assertThat(spark.sql("SELECT id, _metadata.file_name" + query).rows()).hasSize(1);
+        // The log's bounds let this file pass, and those of its row group do not.
+        assertThat(spark.sql("SELECT id, _metadata.file_name" + query.replace("part = 2", "part = 3"))
+                        .rows())
+                .hasSize(1);
+    }
+
     /** No index alone has few enough rows for the AND or the count, and both engines would rather scan. */
     @Test
     void bothEnginesAnswerEverydayQuestionsFromIndexes() {

@@ -13,18 +13,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.FileSourceMetadataAttribute;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.delta.DeltaColumnMapping;
-import org.apache.spark.sql.delta.DeltaTableUtils;
+import org.apache.spark.sql.delta.DeltaLog$;
 import org.apache.spark.sql.delta.NoMapping$;
 import org.apache.spark.sql.delta.OptimisticTransaction;
 import org.apache.spark.sql.delta.actions.AddFile;
@@ -34,6 +38,7 @@ import org.apache.spark.sql.delta.stats.PreparedDeltaFileIndex;
 import org.apache.spark.sql.delta.util.FileNames;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.MapType;
@@ -42,6 +47,7 @@ import org.apache.spark.sql.types.StructType;
 import org.apache.spark.unsafe.types.UTF8String;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
+import scala.jdk.javaapi.CollectionConverters;
 
 /** A query's scan of a Delta table, or one that MERGE, UPDATE or DELETE makes of the files that its transaction has noted as read. */
 final class DeltaScan implements SourceScan<AddFile> {
@@ -52,6 +58,7 @@ final class DeltaScan implements SourceScan<AddFile> {
     private final HadoopFsRelation relation;
     private final DeltaReading reading;
     private final Map<StructField, Boolean> plainPartitions = new HashMap<>();
+    private List<AddFile> restored = List.of();
 
     DeltaScan(LogicalRelation leaf, HadoopFsRelation relation) {
         this.leaf = leaf;
@@ -245,10 +252,61 @@ final class DeltaScan implements SourceScan<AddFile> {
 
     @Override
     public List<AddFile> files() {
-        return Scala.list(
+        List<AddFile> planned = Scala.list(
                 index() instanceof PreparedDeltaFileIndex prepared
                         ? prepared.preparedScan().files()
                         : ((TahoeBatchFileIndex) index()).addFiles());
+        return restored.isEmpty()
+                ? planned
+                : Stream.concat(planned.stream(), restored.stream()).toList();
+    }
+
+    /** A change has chosen its files before it plans a scan, and takes no others. */
+    @Override
+    public boolean restore(Set<String> names, IntPredicate doubted) {
+        if (!(index() instanceof PreparedDeltaFileIndex prepared) || !goesByBoundsOf(doubted)) {
+            return false;
+        }
+        org.apache.spark.sql.delta.stats.DeltaScan planned = prepared.preparedScan();
+        Dataset<AddFile> all = planned.scannedSnapshot().allFiles();
+        Set<String> known = files().stream().map(AddFile::path).collect(Collectors.toSet());
+        // The log has URIs, in which a plus sign is itself.
+        org.apache.spark.sql.Column name = functions.url_decode(functions.replace(
+                functions.substring_index(all.col("path"), "/", -1), functions.lit("+"), functions.lit("%2B")));
+        restored = DeltaLog$.MODULE$
+                .filterFileList(
+                        index().partitionSchema(),
+                        all.where(name.isInCollection(names)).toDF(),
+                        planned.partitionFilters().toSeq(),
+                        Scala.seq(List.of()),
+                        true)
+                .as(all.encoder())
+                .collectAsList()
+                .stream()
+                .filter(file -> !known.contains(file.path()))
+                .toList();
+        return !restored.isEmpty();
+    }
+
+    /** A change's scan does not show its conditions. */
+    @Override
+    public boolean goesByBoundsOf(IntPredicate doubted) {
+        if (!(index() instanceof PreparedDeltaFileIndex prepared)) {
+            return true;
+        }
+        org.apache.spark.sql.delta.stats.DeltaScan planned = prepared.preparedScan();
+        return Scala.list(planned.allFilters()
+                        .$minus$minus(planned.partitionFilters())
+                        .toSeq())
+                .stream()
+                .flatMap(condition -> Scala.list(condition.references().toSeq()).stream())
+                .flatMap(attribute -> column(attribute).stream())
+                .anyMatch(column -> isDoubted(column, doubted));
+    }
+
+    private static boolean isDoubted(Column column, IntPredicate doubted) {
+        return doubted.test(column.field().id())
+                || column.children().stream().anyMatch(child -> isDoubted(child, doubted));
     }
 
     @Override
@@ -262,9 +320,21 @@ final class DeltaScan implements SourceScan<AddFile> {
     }
 
     @Override
-    public LogicalPlan of(List<AddFile> files) {
+    public LogicalPlan of(List<AddFile> files, IntPredicate doubted) {
         TahoeFileIndex fewer = new TahoeBatchFileIndex(
                 index().spark(), "batch", Scala.seq(files), index().deltaLog(), index().path(), index(), false);
-        return DeltaTableUtils.replaceFileIndex(leaf, fewer);
+        // Parquet's reader can only doubt the bounds of all columns. Its dictionaries still skip row groups.
+        Map<String, String> options = new HashMap<>(CollectionConverters.asJava(relation.options()));
+        options.put("parquet.filter.stats.enabled", "false");
+        options.put("parquet.filter.columnindex.enabled", "false");
+        HadoopFsRelation unbounded = relation.copy(
+                fewer,
+                relation.partitionSchema(),
+                relation.dataSchema(),
+                relation.bucketSpec(),
+                relation.fileFormat(),
+                scala.collection.immutable.Map.from(CollectionConverters.asScala(options)),
+                relation.sparkSession());
+        return leaf.copy(unbounded, leaf.output(), leaf.catalogTable(), leaf.isStreaming(), leaf.stream());
     }
 }

@@ -44,7 +44,7 @@ final class FilesByLocation {
         return found;
     }
 
-    private static String name(String location) {
+    static String name(String location) {
         return location.substring(location.lastIndexOf('/') + 1);
     }
 }

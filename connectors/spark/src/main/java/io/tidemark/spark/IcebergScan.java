@@ -8,9 +8,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.FileScanTask;
@@ -213,6 +216,40 @@ final class IcebergScan implements SourceScan<FileScanTask> {
         return method(PLANNED_SCAN, "tasks").invoke();
     }
 
+    /** Iceberg's scan keeps them, since a write takes from it the files and the deletion vectors that it replaces. */
+    @Override
+    public boolean restore(Set<String> names, IntPredicate doubted) {
+        // Its catalog has planned the scan, and Tidemark's goes by the same indexes.
+        if (table().getClass().getSimpleName().equals("RESTTable")) {
+            return false;
+        }
+        Set<String> planned = files().stream().map(this::location).collect(Collectors.toSet());
+        List<FileScanTask> restored = bounds(doubted)
+                .filesOf(
+                        field("snapshot"),
+                        path -> names.contains(FilesByLocation.name(path)) && !planned.contains(path));
+        if (!restored.isEmpty()) {
+            method(PLANNED_SCAN, "resetTasks", List.class)
+                    .invoke(Stream.concat(files().stream(), restored.stream()).toList());
+        }
+        return !restored.isEmpty();
+    }
+
+    @Override
+    public boolean goesByBoundsOf(IntPredicate doubted) {
+        return !bounds(doubted).changesNothing();
+    }
+
+    private DoubtedBounds bounds(IntPredicate doubted) {
+        return new DoubtedBounds(
+                table(),
+                method(SCAN, "schema").invoke(),
+                method(SCAN, "filters").invoke(),
+                method(SCAN, "caseSensitive").<Boolean>invoke(),
+                doubted,
+                isRewritten());
+    }
+
     @Override
     public String location(FileScanTask task) {
         return task.file().location();
@@ -232,20 +269,20 @@ final class IcebergScan implements SourceScan<FileScanTask> {
     }
 
     @Override
-    public LogicalPlan of(List<FileScanTask> files) {
-        return relationOf(scanOf(files));
+    public LogicalPlan of(List<FileScanTask> files, IntPredicate doubted) {
+        return relationOf(scanOf(files, doubted));
     }
 
     /** A change that merges on read asks for each row's file and position. */
     @Override
-    public Optional<LogicalPlan> at(List<FileScanTask> files, Map<String, int[]> positions) {
+    public Optional<LogicalPlan> at(List<FileScanTask> files, IntPredicate doubted, Map<String, int[]> positions) {
         List<String> names = List.of(leaf.scan().readSchema().fieldNames());
         int file = names.indexOf(MetadataColumns.FILE_PATH.name());
         int position = names.indexOf(MetadataColumns.ROW_POSITION.name());
         return Stream.of(MetadataColumns.FILE_PATH, MetadataColumns.ROW_POSITION)
                         .allMatch(column -> projection().findField(column.fieldId()) != null)
-                ? Optional.of(
-                        relationOf(new PickedRows(scanOf(files), new PickedRows.Addresses(file, position, positions))))
+                ? Optional.of(relationOf(
+                        new PickedRows(scanOf(files, doubted), new PickedRows.Addresses(file, position, positions))))
                 : Optional.empty();
     }
 
@@ -254,10 +291,10 @@ final class IcebergScan implements SourceScan<FileScanTask> {
     }
 
     /** Iceberg's scan gets its files back, since a write or another part of the plan may share it. */
-    private FewerFiles scanOf(List<FileScanTask> files) {
+    private FewerFiles scanOf(List<FileScanTask> files, IntPredicate doubted) {
         List<FileScanTask> all = files();
         DynMethods.BoundMethod reset = method(PLANNED_SCAN, "resetTasks", List.class);
-        reset.invoke(files);
+        reset.invoke(bounds(doubted).withoutThem(files));
         try {
             return new FewerFiles(leaf.scan());
         } finally {

@@ -1,5 +1,6 @@
 package io.tidemark.spark;
 
+import java.util.Optional;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Subquery;
 import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
@@ -11,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces scans by the rows that an index finds. It is the optimizer's last rule, so the source has already fixed the snapshot,
- * the files and a write's checks for conflicts, and none of those changes. Every filter and join stays in the plan.
+ * Replaces scans by the rows that an index finds. It is the optimizer's last rule, so the source has already fixed the snapshot
+ * and a write's checks for conflicts, and neither changes. Every filter and join stays in the plan.
  */
 final class IndexRule extends Rule<LogicalPlan> {
     private static final Logger LOG = LoggerFactory.getLogger(IndexRule.class);
@@ -23,6 +24,10 @@ final class IndexRule extends Rule<LogicalPlan> {
         // Spark repeats the rule until nothing changes, and shows it each subquery before the whole.
         if (plan.getTagValue(DONE).isDefined() || plan instanceof Subquery || isPlannedAgain(plan)) {
             return plan;
+        }
+        Optional<LogicalPlan> byRows = MetadataDeletes.replanned(plan);
+        if (byRows.isPresent()) {
+            return byRows.get();
         }
         LogicalPlan narrowed = plan;
         try {

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.apache.spark.SparkThrowable;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -33,6 +35,7 @@ final class IndexedScan<F> {
     private final SourceScan<F> scan;
     private final Statement statement;
     private final List<Attribute> output;
+    private boolean restored;
 
     private IndexedScan(SourceScan<F> scan, Statement statement) {
         this.scan = scan;
@@ -120,14 +123,30 @@ final class IndexedScan<F> {
             return ofRows(rows.indexes(), ReplyRows.read(rows.parquet(), columns));
         }
         if (plan instanceof Plan.Files files) {
-            return ofFiles(files, demands);
+            return ofFiles(files, demands, indexes.fieldsOf(files.indexes())::contains);
         }
         throw new NoIndex(((Plan.NoHelp) plan).message());
     }
 
-    private LogicalPlan ofFiles(Plan.Files plan, List<Demand> demands) {
-        Map<String, F> found = FilesByLocation.of(
-                scan, plan.files().stream().map(PlannedFile::location).collect(Collectors.toSet()));
+    /** No bound of a doubted field keeps the scan, or a rewrite that it searches for, from a file with matches. */
+    private Map<String, F> filesAt(Set<String> locations, IntPredicate doubted) {
+        Map<String, F> planned = FilesByLocation.of(scan, locations);
+        Set<String> missing = locations.stream()
+                .filter(location -> !planned.containsKey(location))
+                .map(FilesByLocation::name)
+                .collect(Collectors.toSet());
+        if (missing.isEmpty() || !scan.restore(missing, doubted)) {
+            return planned;
+        }
+        restored = true;
+        statement.rewritesOf(scan.source()).forEach(rewrite -> rewrite.restore(missing, doubted));
+        return FilesByLocation.of(scan, locations);
+    }
+
+    /** Bounds on other fields than the indexes' still count, or Spark might read far more than with no index. */
+    private LogicalPlan ofFiles(Plan.Files plan, List<Demand> demands, IntPredicate doubted) {
+        Map<String, F> found =
+                filesAt(plan.files().stream().map(PlannedFile::location).collect(Collectors.toSet()), doubted);
         List<F> kept = List.copyOf(found.values());
         if (kept.isEmpty()) {
             return ofRows(plan.indexes(), List.of());
@@ -140,20 +159,21 @@ final class IndexedScan<F> {
                 positions.put(scan.location(file), planned.positions());
             }
         }
-        Optional<LogicalPlan> picked = positions.size() == kept.size() ? scan.at(kept, positions) : Optional.empty();
+        Optional<LogicalPlan> picked =
+                positions.size() == kept.size() ? scan.at(kept, doubted, positions) : Optional.empty();
         if (picked.isPresent()) {
             int count = positions.values().stream()
                     .mapToInt(ofFile -> ofFile.length)
                     .sum();
             return noted(picked.get(), plan.indexes(), rows(count) + ", read by Spark from " + share);
         }
-        if (kept.size() == scan.files().size()) {
+        if (kept.size() == scan.files().size() && !scan.goesByBoundsOf(doubted)) {
             throw new NoIndex("Spark must read the matching rows itself, and every file has some");
         }
-        if (demands.stream().anyMatch(demand -> demand.subject() instanceof DynamicPruningSubquery)) {
+        if (!restored && demands.stream().anyMatch(demand -> demand.subject() instanceof DynamicPruningSubquery)) {
             throw new NoIndex("Spark must read the matching rows itself, and will prune partitions");
         }
-        return noted(scan.of(kept), plan.indexes(), share);
+        return noted(scan.of(kept, doubted), plan.indexes(), share);
     }
 
     private static String rows(int count) {
@@ -167,7 +187,7 @@ final class IndexedScan<F> {
         List<Optional<SourceScan.Derived<F>>> derived =
                 output.stream().map(scan::derived).toList();
         List<HeldRows.OfFile> files = scan.inParallel(
-                List.copyOf(FilesByLocation.of(scan, byFile.keySet()).entrySet()),
+                List.copyOf(filesAt(byFile.keySet(), field -> true).entrySet()),
                 file -> complete(file.getValue(), Objects.requireNonNull(byFile.get(file.getKey())), derived));
         int count = files.stream().mapToInt(file -> file.rows().size()).sum();
         String description = "TidemarkScan(indexes=" + indexes + ", rows=" + count + ")";
@@ -199,6 +219,9 @@ final class IndexedScan<F> {
         String line = scan.name() + ": index " + String.join(", ", indexes) + ": " + gain;
         LOG.info("{}", line);
         Requirement.met(scan, replacement);
+        if (restored) {
+            MetadataDeletes.noteRestoredFiles(replacement);
+        }
         return Explanation.note(replacement, List.of(line));
     }
 }

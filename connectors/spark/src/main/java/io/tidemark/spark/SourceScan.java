@@ -9,7 +9,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
@@ -87,16 +89,27 @@ interface SourceScan<F> {
     /** No row of another file may come back: the source may have met a condition by leaving that file out. */
     List<F> files();
 
+    /**
+     * Adds to {@link #files} those of these names that only their bounds have left out, since a writer's bounds may be false.
+     *
+     * @param doubted the ids of the fields whose bounds do not count
+     * @return whether there were any
+     */
+    boolean restore(Set<String> names, IntPredicate doubted);
+
+    /** Whether it would skip files, or parts of them, by the bounds of such a field. */
+    boolean goesByBoundsOf(IntPredicate doubted);
+
     String location(F file);
 
     /** What {@code input_file_name()} gives. */
     String inputName(F file);
 
-    /** The same scan of only these of its files. */
-    LogicalPlan of(List<F> files);
+    /** The same scan of only these of its files, which skips no part of one by the bounds of a doubted field. */
+    LogicalPlan of(List<F> files, IntPredicate doubted);
 
     /** Likewise, of only the rows at these positions of each {@link #location}, if the scan can tell them. */
-    default Optional<LogicalPlan> at(List<F> files, Map<String, int[]> positions) {
+    default Optional<LogicalPlan> at(List<F> files, IntPredicate doubted, Map<String, int[]> positions) {
         return Optional.empty();
     }
 

@@ -1,10 +1,12 @@
 package io.tidemark.spark;
 
+import io.tidemark.connector.Source;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
@@ -24,10 +26,15 @@ final class Statement {
     private final Set<ExprId> read = new HashSet<>();
     private final Set<LogicalPlan> needPruning = Collections.newSetFromMap(new IdentityHashMap<>());
     private final boolean stores;
+    private final List<SourceScan<?>> rewritten;
 
     Statement(LogicalPlan plan) {
         noteReads(plan, true);
         RuntimeFilters.scansThatNeedThem(plan).forEach(needPruning::add);
+        rewritten = Scala.nodes(plan)
+                .flatMap(node -> SourceScan.of(node).stream())
+                .filter(SourceScan::isRewritten)
+                .toList();
         stores = plan instanceof Command
                 || runsWithinCommand()
                 || Scala.nodes(plan)
@@ -65,6 +72,11 @@ final class Statement {
     /** Whether the rows that it reads may be stored again. */
     boolean stores() {
         return stores;
+    }
+
+    /** The scans of that table whose files it replaces. */
+    Stream<SourceScan<?>> rewritesOf(Source table) {
+        return rewritten.stream().filter(scan -> scan.searchedTable().equals(Optional.of(table)));
     }
 
     /** A Delta scan lists all of its table's columns, whichever are read. */

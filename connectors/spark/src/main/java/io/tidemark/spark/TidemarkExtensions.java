@@ -35,6 +35,7 @@ public final class TidemarkExtensions implements SparkSessionExtensionsProvider 
                 session.experimental().extraOptimizations_$eq(Scala.seq(rules));
             }
             Explanation.install(session.sessionState().conf());
+            MetadataDeletes.remember(plan);
             return plan;
         }
     }

@@ -20,6 +20,14 @@ public final class IndexedHandle extends IcebergTableHandle {
     private volatile @Nullable String outcome;
 
     IndexedHandle(IcebergTableHandle stock, OptimizerHints wishes, Prospect prospect) {
+        this(stock, stock.getUnenforcedPredicate(), wishes, prospect);
+    }
+
+    private IndexedHandle(
+            IcebergTableHandle stock,
+            TupleDomain<IcebergColumnHandle> unenforced,
+            OptimizerHints wishes,
+            Prospect prospect) {
         super(
                 stock.getSchemaName(),
                 stock.getTableName(),
@@ -29,7 +37,7 @@ public final class IndexedHandle extends IcebergTableHandle {
                 stock.getSpecId(),
                 stock.getPartitionSpecJsons(),
                 stock.getFormatVersion(),
-                stock.getUnenforcedPredicate(),
+                unenforced,
                 stock.getEnforcedPredicate(),
                 stock.getLimit(),
                 stock.getProjectedColumns(),
@@ -48,6 +56,15 @@ public final class IndexedHandle extends IcebergTableHandle {
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public static IndexedHandle onWorker(IcebergTableHandle stock) {
         return new IndexedHandle(stock, OptimizerHints.NONE, new Prospect.None("The coordinator plans"));
+    }
+
+    /** Without the conditions on these fields by which Iceberg would skip files and row groups. Trino tests those again. */
+    static IcebergTableHandle doubting(IcebergTableHandle table, Set<Integer> fields) {
+        return new IndexedHandle(
+                table,
+                table.getUnenforcedPredicate().filter((column, _) -> !fields.contains(column.getId())),
+                OptimizerHints.NONE,
+                new Prospect.None("It has a plan"));
     }
 
     static OptimizerHints wishesOf(ConnectorTableHandle table) {

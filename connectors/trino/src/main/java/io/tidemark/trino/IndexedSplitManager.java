@@ -49,6 +49,8 @@ record IndexedSplitManager(ConnectorSplitManager iceberg, IcebergTransactionMana
         StockSplits splits = new StockSplits(scan);
         return new IndexedSplitSource(
                 splits,
+                doubted -> iceberg.getSplits(
+                        transaction, session, IndexedHandle.doubting(handle, doubted), dynamicColumns, constraint),
                 joinsOnIndex && stockWait > 0 ? Math.max(stockWait, JOIN_WAIT_MILLIS) : stockWait,
                 dynamic -> planner.plan(session, handle, known, dynamic, splits));
     }

@@ -1,5 +1,6 @@
 package io.tidemark.trino;
 
+import io.trino.plugin.iceberg.IcebergTableHandle;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorPageSource;
 import io.trino.spi.connector.ConnectorPageSourceProvider;
@@ -13,7 +14,7 @@ import io.trino.spi.connector.MemoryContext;
 import java.util.List;
 import java.util.Optional;
 
-/** Opens both kinds of split. */
+/** Opens each kind of split. */
 record PageSources(ConnectorPageSourceProvider iceberg) implements ConnectorPageSourceProvider {
     @Override
     public ConnectorPageSource createPageSource(
@@ -25,6 +26,11 @@ record PageSources(ConnectorPageSourceProvider iceberg) implements ConnectorPage
             List<ColumnHandle> columns,
             DynamicFilter dynamic,
             MemoryContext memory) {
+        if (split instanceof FoundSplit found) {
+            IcebergTableHandle doubting = IndexedHandle.doubting((IcebergTableHandle) table, found.doubted());
+            return iceberg.createPageSource(
+                    transaction, session, found.split(), doubting, credentials, columns, DynamicFilter.EMPTY, memory);
+        }
         return split instanceof RowsSplit rows
                 ? rows.open(columns)
                 : iceberg.createPageSource(transaction, session, split, table, credentials, columns, dynamic, memory);

@@ -2,6 +2,7 @@ package io.tidemark.trino;
 
 import io.trino.plugin.iceberg.IcebergSplit;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** How one scan is run. */
@@ -12,16 +13,16 @@ sealed interface ScanPlan {
     /** These take the place of Iceberg's splits. */
     record Rows(String text, List<RowsSplit> splits) implements ScanPlan {}
 
-    /** Iceberg reads those of its splits that pass, and applies their deletes. */
-    record Scan(String text, Predicate<IcebergSplit> wanted) implements ScanPlan {}
+    /**
+     * Iceberg reads those of its splits that pass, and applies their deletes.
+     *
+     * @param doubted the ids of the fields whose bounds it must not go by
+     */
+    record Files(String text, Predicate<IcebergSplit> wanted, Set<Integer> doubted) implements ScanPlan {}
 
-    Predicate<IcebergSplit> EVERY_SPLIT = _ -> true;
+    record Ordinary(String text) implements ScanPlan {}
 
     static ScanPlan ordinary(String reason) {
-        return new Scan(IndexedHandle.noIndex(reason), EVERY_SPLIT);
-    }
-
-    default boolean isOrdinary() {
-        return this instanceof Scan scan && scan.wanted().equals(EVERY_SPLIT);
+        return new Ordinary(IndexedHandle.noIndex(reason));
     }
 }

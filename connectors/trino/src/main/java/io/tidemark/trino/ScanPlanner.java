@@ -3,6 +3,7 @@ package io.tidemark.trino;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.airlift.log.Logger;
+import io.tidemark.connector.Indexes;
 import io.tidemark.connector.Plan;
 import io.tidemark.connector.PlanClient;
 import io.tidemark.connector.PlanRequest;
@@ -39,7 +40,7 @@ record ScanPlanner(PlanClient client, RowsDecoder decoder, ExecutorService threa
                 : Futures.transform(
                         best,
                         plan -> {
-                            if (plan.isOrdinary()) {
+                            if (plan instanceof ScanPlan.Ordinary) {
                                 Requirement.refuseScan(client, known.source(), table, plan.text());
                             }
                             return plan;
@@ -64,13 +65,9 @@ record ScanPlanner(PlanClient client, RowsDecoder decoder, ExecutorService threa
                         if (Requirement.holdsIn(session)) {
                             request = request.withAnyRows();
                         } else if (!filter.onlyListsKeysOf(known.indexes())) {
-                            long fetches = scan.costInFetches(dynamic);
-                            if (fetches == 0) {
-                                return table.noting(ScanPlan.ordinary("The manifests rule out every file"));
-                            }
-                            request = request.withMaxRows(fetches);
+                            request = request.withMaxRows(scan.costInFetches(dynamic));
                         }
-                        return table.noting(ask(session, table, request));
+                        return table.noting(ask(session, table, request, known.indexes()));
                     } catch (IOException | RuntimeException e) {
                         LOG.warn(e, "Cannot use a plan for %s", table.getSchemaTableName());
                         return table.noting(ScanPlan.ordinary("Cannot use Tidemark's plan: " + e.getMessage()));
@@ -79,16 +76,17 @@ record ScanPlanner(PlanClient client, RowsDecoder decoder, ExecutorService threa
                 threads);
     }
 
-    private ScanPlan ask(ConnectorSession session, IndexedHandle table, PlanRequest request) throws IOException {
+    private ScanPlan ask(ConnectorSession session, IndexedHandle table, PlanRequest request, Indexes indexes)
+            throws IOException {
         Plan plan = columnsAsRows(table)
                 .map(columns -> client.rows(request, columns))
                 .orElseGet(() -> client.positions(request));
         if (!(plan instanceof Plan.Rows rows)) {
-            return narrowed(plan);
+            return narrowed(plan, indexes);
         }
         return decoder.splitsOf(session, table, rows.parquet())
                 .<ScanPlan>map(splits -> new ScanPlan.Rows(gave(rows.indexes(), rows.count() + " rows"), splits))
-                .orElseGet(() -> narrowed(client.positions(request)));
+                .orElseGet(() -> narrowed(client.positions(request), indexes));
     }
 
     /** Empty if the scan needs Iceberg's own splits. */
@@ -111,10 +109,13 @@ record ScanPlanner(PlanClient client, RowsDecoder decoder, ExecutorService threa
                 : Optional.of(terms.stream().distinct().toList());
     }
 
-    private static ScanPlan narrowed(Plan plan) {
+    private static ScanPlan narrowed(Plan plan, Indexes indexes) {
         return switch (plan) {
             case Plan.Files files ->
-                new ScanPlan.Scan(gave(files.indexes(), files.files().size() + " files"), among(files));
+                new ScanPlan.Files(
+                        gave(files.indexes(), files.files().size() + " files"),
+                        among(files),
+                        indexes.fieldsOf(files.indexes()));
             case Plan.NoHelp none -> ScanPlan.ordinary(none.message());
             default -> throw new IllegalStateException("It is of a kind that was not asked for");
         };

@@ -48,7 +48,7 @@ final class StockSplits implements ConnectorSplitSource {
             throw e;
         }
         ahead = CompletableFuture.completedFuture(splits);
-        return splits.isEmpty() ? 0 : Math.clamp(rows / ROWS_PER_FETCH, FEWEST_FETCHES, MOST_FETCHES);
+        return Math.clamp(rows / ROWS_PER_FETCH, FEWEST_FETCHES, MOST_FETCHES);
     }
 
     @Override

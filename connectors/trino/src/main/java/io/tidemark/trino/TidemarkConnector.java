@@ -123,7 +123,7 @@ final class TidemarkConnector implements Connector {
 
     @Override
     public ConnectorNodePartitioningProvider getNodePartitioningProvider() {
-        return iceberg.getNodePartitioningProvider();
+        return new Buckets(iceberg.getNodePartitioningProvider());
     }
 
     @Override

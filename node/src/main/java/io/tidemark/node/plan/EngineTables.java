@@ -45,7 +45,8 @@ public record EngineTables(NodeContext context, Server server, SourceDirectory d
             return source.isFollowedBy(latest, context.store(), directory.allowed());
         } catch (TidemarkException e) {
             if (e.code() == ErrorCode.NOT_FOUND
-                    || String.valueOf(e.getMessage()).contains(String.valueOf(following.replaced().getMessage()))) {
+                    || String.valueOf(e.getMessage())
+                            .contains(String.valueOf(following.replaced().getMessage()))) {
                 return false;
             }
             throw e;
