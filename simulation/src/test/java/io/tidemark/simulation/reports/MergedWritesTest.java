@@ -236,6 +236,22 @@ class MergedWritesTest {
     }
 
     @Test
+    void anUpdateThatALongDeletionKeepsWaitingHearsWhy() {
+        Story.tell(PLAIN, story -> {
+            story.write(row(1, 1L, "new", "LHR"), row(2, 1L, "new", "EDI"));
+            story.build(Layout.SORTED, "depot");
+            Write update = story.request(setStatus(story, 1, "out"));
+            Hold search = story.hold(Story.workerStores(".vectors"));
+            Question lhr = Question.of(PLAIN, story.state().index("depot"), Condition.equalTo("LHR"));
+            story.meanwhile(owner -> owner.deleteWhere("lhr", lhr));
+            story.reach(search);
+
+            assertThatThrownBy(() -> story.client.commit(update)).hasMessageContaining("wait for a deletion");
+            search.release();
+        });
+    }
+
+    @Test
     void anUpdateCommitsThoughDeletionsNeverPause() {
         Story.tell(Story.ofQuickNodes(1, PLAIN), 2, story -> {
             story.write(row(1, 1L, "new", "LHR"));

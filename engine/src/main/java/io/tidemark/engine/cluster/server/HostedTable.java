@@ -373,13 +373,15 @@ final class HostedTable implements TableSource {
                 && host.lifetime().alive()
                 && !notWorthAWait(command)
                 && outage(command, startNanos).isEmpty();
+        String heard = "";
         for (int tries = 1; ; tries++) {
             CompletableFuture<Boolean> ownTerm = takeovers.nextTerm();
+            String earlier = heard;
             try {
                 return copies.next(new CommandAttempts.ToSequencer() {
                     @Override
                     public <T> T send(SequencerRequest<T> copy) {
-                        return attempt(copy, inTime);
+                        return attempt(copy, inTime, earlier);
                     }
                 });
             } catch (TidemarkException e) {
@@ -389,6 +391,7 @@ final class HostedTable implements TableSource {
                             .map(found -> ErrorCode.UNAVAILABLE.error("The outcome is unknown. " + found.summary(), e))
                             .orElse(e);
                 }
+                heard = ". The attempt before got: " + e.getMessage();
             }
             // The first command of a sleeping table waits only for the fence.
             scheduler.awaitDone(ownTerm, RETRY_PAUSE.multipliedBy(Math.min(tries, 4)));
@@ -449,7 +452,8 @@ final class HostedTable implements TableSource {
         }
     }
 
-    private <R> R attempt(SequencerRequest<R> command, BooleanSupplier inTime) {
+    /** @param earlier what the last attempt heard, which may be why this one gets no answer */
+    private <R> R attempt(SequencerRequest<R> command, BooleanSupplier inTime, String earlier) {
         TableState known = timeline.known().state();
         if (known.header().dropped()) {
             throw Server.noSuchTable(known.name());
@@ -472,7 +476,7 @@ final class HostedTable implements TableSource {
         while (!scheduler.awaitDone(outcome, CHECK_INTERVAL)) {
             if (!inTime.getAsBoolean() || !timeline.known().state().leader().equals(leader)) {
                 throw ErrorCode.UNAVAILABLE.error(
-                        "The table's sequencer did not answer in time, so the outcome is unknown");
+                        "The table's sequencer did not answer in time, so the outcome is unknown" + earlier);
             }
         }
         return scheduler.await(outcome);
