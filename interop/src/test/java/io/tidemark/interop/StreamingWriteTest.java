@@ -37,6 +37,7 @@ import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Tag;
@@ -176,6 +177,21 @@ class StreamingWriteTest extends WithJavaCatalog {
             cluster.client.table(name).compact();
             assertThat(cluster.scan(name)).containsExactly(List.of(live, "k"));
         }
+    }
+
+    /** Flink makes this commit of two inserts, unless it is in upsert mode. */
+    @Test
+    void underLatestByADeclaredUpsertThatIsLateTakesNoNewerRowOfItsCommit() throws IOException {
+        create(Map.of("tidemark.key", "v", "tidemark.latest-by", "id"));
+        try (RESTCatalog upserting = StockClients.connect(
+                cluster.url(0), Map.of("warehouse", "upserts", "rest-metrics-reporting-enabled", "false"))) {
+            Table table = upserting.loadTable(TableIdentifier.of("default", name));
+            DataFile twice = file(table, "k", 5, 1);
+
+            delta(table).addRows(twice).addDeletes(positions(table, twice, 0)).commit();
+        }
+
+        assertThat(cluster.scan(name)).containsExactly(List.of("5", "k"));
     }
 
     @Test

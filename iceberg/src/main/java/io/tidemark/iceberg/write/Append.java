@@ -259,7 +259,7 @@ final class Append {
                         PARALLEL_READS,
                         file -> parquet.inspect(
                                 file, table.schema(), EscapedNames.bindingOf(file, table.schema(), parquet)));
-        KeyDeletes deletes = new KeyDeletes(context, table, files);
+        KeyDeletes deletes = new KeyDeletes(context, table, files, sender.upserts());
         // Beside the copies, so that reading the keys costs no round trip.
         CompletableFuture<KeyDeletes.ByPosition> ordering = context.scheduler()
                 .fork(() -> table.schema().keyed()

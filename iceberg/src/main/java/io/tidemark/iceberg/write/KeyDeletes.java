@@ -101,17 +101,20 @@ final class KeyDeletes {
     private final ParquetFiles parquet;
     private final TableSpec table;
     private final ClientFiles files;
+    private final boolean declaredUpserts;
     private final List<Column> keyColumns;
 
     private final Map<ByteBuffer, Deleted> unsuperseded = new HashMap<>();
     private final Map<String, RoaringBitmap> dropped = new HashMap<>();
     private long heldBytes;
 
-    KeyDeletes(Storage context, TableSpec table, ClientFiles files) {
+    /** @param declaredUpserts the client has said that each of its rows is an upsert */
+    KeyDeletes(Storage context, TableSpec table, ClientFiles files, boolean declaredUpserts) {
         this.context = context;
         this.parquet = context.parquet();
         this.table = table;
         this.files = files;
+        this.declaredUpserts = declaredUpserts;
         this.keyColumns = table.schema().keyColumns();
     }
 
@@ -153,7 +156,9 @@ final class KeyDeletes {
 
     /** Whether {@link #after} may drop rows, so that the files cannot be copied beside it. */
     boolean mayDropRows() {
-        return table.schema().ranked() && !ofKind(FileContent.POSITION_DELETES).isEmpty();
+        return table.schema().ranked()
+                && !declaredUpserts
+                && !ofKind(FileContent.POSITION_DELETES).isEmpty();
     }
 
     /**
@@ -217,6 +222,7 @@ final class KeyDeletes {
     /**
      * An upsert deletes its key by equality, or by position if the commit already has a row of it. So after one equality delete
      * the older row is a late upsert, and the newer stays. A second one shows a real delete, but not where it came.
+     * A declared upsert needs no equality delete.
      */
     private void spareUpserts() {
         if (unsuperseded.values().stream().allMatch(Deleted::last)) {
@@ -232,11 +238,13 @@ final class KeyDeletes {
                             "tell whether the newest row of the key " + OfferedKeys.describe(keyColumns, key)
                                     + " was deleted, or only followed by an older one",
                             "under latest_by, commit a key's delete before an older row of it, or give that row a greater '"
-                                    + table.schema().rankColumn().name() + "'");
+                                    + table.schema().rankColumn().name()
+                                    + "'. If Flink's input has no such delete, set table.exec.sink.upsert-materialize to NONE");
                 }
             });
         }
         unsuperseded.keySet().removeAll(upserted);
+        unsuperseded.values().removeIf(earlier -> declaredUpserts && !earlier.last);
     }
 
     private Map<String, RoaringBitmap> deletedPositions() {

@@ -56,7 +56,7 @@ class KeyDeletesTest {
             PartLoader loader = new PartLoader(store, scheduler, context.parquet(), (_, _) -> {}, (_, _) -> {});
             int[] seen = {0};
 
-            for (String part : new KeyDeletes(context, TABLE, files).before()) {
+            for (String part : new KeyDeletes(context, TABLE, files, false).before()) {
                 KeysRef keys = loader.load(TABLE, PartToken.parse(part)).keys();
                 assertThat(keys.count()).isLessThan(count / 4);
                 new KeySetReader(store, context.scheduler(), context.cache())
