@@ -1,6 +1,8 @@
 # A statement brought back a row that was deleted while it ran
 
-**Since 0.6.0** that statement is refused for the rows that it would replace, and `DeletesSince` is gone. A declared upsert is a later write of its keys, and so does bring a deleted one back. See [the decision](../decisions/declared-upserts.md).
+**After 0.6.0** [the guard is back](a-rewriting-statement-revived-a-deleted-row.md).
+
+**In 0.6.0** that statement is refused for the rows that it would replace, and `DeletesSince` is gone. A declared upsert is a later write of its keys, and so does bring a deleted one back. See [the decision](../decisions/declared-upserts.md).
 
 **Found by** an outside test of clients, with stock Trino.
 

@@ -28,6 +28,6 @@ The cookies show an earlier table, so the request to the store for a forerunner 
 
 **The cost.** After any other refresh that brought other rows, Polars needs `snapshot_id` or a new catalog object. A Java program must refresh to see other writers' commits, as without plans.
 
-**What stays.** Of two Java handles of one table, the older reads the newer's snapshot. A spec for each write would stop it, but by our reading also a self-join of a busy table in a Spark that names no snapshot. We did not build that.
+**What stays.** Of two Java handles of one table, the older reads the newer's snapshot. A spec for each write would stop it, but by our reading also a self-join of a busy table in a Spark that names no snapshot. We did not build that, [until later](an-older-java-table-read-newer-rows.md).
 
 **The tests** are in `test_read.py`, `test_followed.py` and `JavaReadTest.aHandleStaysAtItsSnapshotAndNeverReadsTheNextTableOfItsName`.

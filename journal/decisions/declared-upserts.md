@@ -52,6 +52,6 @@ At level 6 the commit says that its keys are new, which spares it the search for
 | A statement that rewrites rows brings back none that was deleted after its read (`DeletesSince`) | It is refused for the rows that it would replace. If all its keys are gone, or it is a declared upsert, it is a later write like any other. | `AppendedKeysTest` |
 | `rebase-appends=false` fails a statement after any commit since its read | It goes by the session's last scan, which another statement's load or commit ends. | `ReadThenAppendTest` |
 
-The last two are weaker than in 0.5.0. In both cases a plain Iceberg catalog commits the append too.
+The last two are weaker than in 0.5.0. In both cases a plain Iceberg catalog commits the append too. Both [were restored later](what-a-statement-has-read.md).
 
 `Fillers` stays, for a table that refuses missing columns. `EarlierSpecs` is all that is left of `LoadMark`: a Flink job that opened an empty keyed table under 0.5.0 names spec 1000001 in its files and checkpoints, and could not commit if the table stopped listing it.

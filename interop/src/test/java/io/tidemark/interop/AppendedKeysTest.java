@@ -149,9 +149,8 @@ class AppendedKeysTest extends WithJavaCatalog {
 
     @Test
     void aWriterThatBeganUnderTheLastReleaseKeepsItsPartitionSpec() throws IOException {
-        create();
-        try (RESTCatalog client =
-                StockClients.connect(cluster.url(0), Map.of("header.Cookie", "tidemark-read.0123abcd.7.12=1"))) {
+        String cookie = "tidemark-read." + create().uuid().toString().substring(0, 8) + ".7.12=1";
+        try (RESTCatalog client = StockClients.connect(cluster.url(0), Map.of("header.Cookie", cookie))) {
             for (int spec : new int[] {1_000_001, 1_000_007}) {
                 Table table = (spec == 1_000_001 ? catalog : client).loadTable(identifier);
                 DataFile written = file(table, "a", spec);

@@ -1204,6 +1204,30 @@ class FollowTest {
     }
 
     @Test
+    void anOlderJavaHandleFailsAlsoIfItCannotReadOurStore() throws IOException {
+        Schema schema = new Schema(required(1, "id", Types.IntegerType.get()));
+        source = lake.createTable(TableIdentifier.of("db", name), schema);
+        files = new SourceFiles(source);
+        source.newAppend()
+                .appendFile(files.data(List.<Object[]>of(new Object[] {1})))
+                .commit();
+        cluster.client.follow(name, "rest", "db." + name, null);
+        try (RESTCatalog noStore = StockClients.connect(cluster.url(1), Map.of("warehouse", "files"))) {
+            var old = noStore.loadTable(TableIdentifier.of("default", name));
+            source.newAppend()
+                    .appendFile(files.data(List.<Object[]>of(new Object[] {2})))
+                    .commit();
+            var newest = noStore.loadTable(TableIdentifier.of("default", name));
+            for (int id : new int[] {2, 7}) {
+                Expression filter = Expressions.equal("id", id);
+                assertThat(IcebergGenerics.read(newest).where(filter).build()).hasSize(id == 2 ? 1 : 0);
+                assertThatThrownBy(() -> IcebergGenerics.read(old).where(filter).build())
+                        .hasStackTraceContaining("specId");
+            }
+        }
+    }
+
+    @Test
     void flinkIsStoppedOnlyWhereItWouldDropALiveNegativeZero() throws IOException {
         Schema schema = new Schema(required(1, "id", Types.IntegerType.get()), optional(2, "x", Types.FloatType.get()));
         source = lake.createTable(TableIdentifier.of("db", name), schema);

@@ -1,8 +1,11 @@
 package io.tidemark.interop;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.IndexDefinition;
+import io.tidemark.client.Match;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -25,6 +28,7 @@ import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,6 +172,102 @@ class ReadThenAppendTest extends WithJavaCatalog {
     }
 
     @Test
+    void noOtherStatementOfTheSessionHidesACommitFromATableThatForbidsIt() throws IOException {
+        Table table = create("busy", Map.of("tidemark.rebase-appends", "false"));
+        DataFile merged = rowOf(table, 1);
+        scan(table);
+        for (int id = 1; id < 20; id++) {
+            scan(catalog.loadTable(name("busy"))
+                    .newScan()
+                    .useSnapshot(table.currentSnapshot().snapshotId()));
+            insertAs("spark", table, id);
+        }
+        assertThatThrownBy(() -> commitAs("spark", table, merged)).hasMessageContaining("another writer has committed");
+        insertAs("spark", table, 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            upserts           | spark | key
+            default           | spark | key
+            writers,upserts   | spark | condition
+            upserts,files     | spark | key compact
+            upserts           | spark | index condition compact
+            upserts           | trino | key
+            """)
+    void aStatementBringsBackNoRowThatWasDeletedAfterItsRead(String warehouse, String engine, String steps)
+            throws IOException {
+        String name = ("revived " + warehouse + engine + steps).replaceAll("[ ,]", "_");
+        create(name, KEYED);
+        var own = cluster.client.table(name);
+        otherWrites(name, 1);
+        if (steps.contains("index")) {
+            own.createIndex(IndexDefinition.of("id", "id")).awaitReady();
+        }
+        try (RESTCatalog session = StockClients.connect(cluster.url(0), Map.of("warehouse", warehouse))) {
+            Table table = session.loadTable(name(name));
+            DataFile revived = rowOf(table, 1);
+            DataFile replacing = rowOf(table, 0);
+            Transaction ofTrino = table.newTransaction();
+            if (engine.equals("trino")) {
+                commitAs(engine, ofTrino.table(), revived);
+            } else {
+                scan(table);
+            }
+            own.writer().write("replaced", List.<Object[]>of(new Object[] {0, "other"}));
+            if (steps.contains("key")) {
+                own.writer().delete("deleted", List.<Object[]>of(new Object[] {1}));
+            } else {
+                own.deleteWhere("deleted", "id", Match.in(List.of(1)));
+            }
+            if (steps.contains("compact")) {
+                own.compact();
+            }
+            // Another statement of the session.
+            insertAs("spark", session.loadTable(name(name)), 2);
+
+            assertThatThrownBy(
+                            engine.equals("trino")
+                                    ? ofTrino::commitTransaction
+                                    : () -> commitAs(engine, table, revived))
+                    .isInstanceOf(BadRequestException.class)
+                    .hasMessageContaining("bring back the row with the key (id=1)");
+            if (warehouse.contains("upserts")) {
+                commitAs(engine, table, replacing);
+                assertThat(cluster.scan(name)).containsExactlyInAnyOrder(List.of("0", "own"), List.of("2", "own"));
+            }
+            insertAs(engine, session.loadTable(name(name)), 1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"upserts,spark", "'writers,upserts',trino"})
+    void aJobThatOnlyWritesMayWriteAKeyThatIsDeletedMeanwhile(String warehouse, String engine) throws IOException {
+        String name = "blind_" + engine;
+        create(name, KEYED);
+        try (RESTCatalog session = StockClients.connect(cluster.url(0), Map.of("warehouse", warehouse))) {
+            Transaction insert = session.loadTable(name(name)).newTransaction();
+            insertAs(engine, insert.table(), 0);
+            cluster.client.table(name).writer().delete("deleted", List.<Object[]>of(new Object[] {0}));
+            insert.commitTransaction();
+        }
+        assertThat(cluster.scan(name)).containsExactly(List.of("0", "own"));
+    }
+
+    @Test
+    void aRestoreByTimeTravelPassesWhenItIsRunAgain() throws IOException {
+        long before = create("restored", KEYED).currentSnapshot().snapshotId();
+        cluster.client.table("restored").writer().delete("deleted", List.<Object[]>of(new Object[] {0}));
+        ThrowingCallable restore = () -> {
+            Table table = catalog.loadTable(name("restored"));
+            scan(table.newScan().useSnapshot(before));
+            insertAs("spark", table, 0);
+        };
+        assertThatThrownBy(restore).hasMessageContaining("Run the statement again");
+        assertThatCode(restore).doesNotThrowAnyException();
+    }
+
+    @Test
     void aClientThatMayCheckItsReadHearsOfACommitThatCameAfterItsCheck() throws IOException {
         Table table = create("checked", Map.of());
         scan(table);
@@ -236,10 +336,11 @@ class ReadThenAppendTest extends WithJavaCatalog {
     }
 
     private static void insertAs(String engine, Table table, int id) {
-        table.newAppend()
-                .appendFile(rowOf(table, id))
-                .set("engine-name", engine)
-                .commit();
+        commitAs(engine, table, rowOf(table, id));
+    }
+
+    private static void commitAs(String engine, Table table, DataFile file) {
+        table.newAppend().appendFile(file).set("engine-name", engine).commit();
     }
 
     private static Transaction beginAsTrino(String name, int id) {

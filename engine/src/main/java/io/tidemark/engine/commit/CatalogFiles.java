@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param keysUnwrittenSince if set, the commit is refused when one after this instant may have written one of its keys
  * @param leftOut the ids of fields whose nulls in these files are fillers
  * @param keysAreNew its server has found no live row of these keys, so the commit can wipe no value
+ * @param onlyDeletesRefuse of the commits after {@code keysUnwrittenSince}
  */
 public record CatalogFiles(
         String tableId,
@@ -41,7 +42,9 @@ public record CatalogFiles(
         int partsAfter,
         @Nullable Long keysUnwrittenSince,
         @Nullable List<Integer> leftOut,
-        @Since(CatalogFiles.LEVEL_OF_NEW_KEYS) boolean keysAreNew) {
+        @Since(CatalogFiles.LEVEL_OF_NEW_KEYS) boolean keysAreNew,
+        @Since(CatalogFiles.LEVEL_OF_KEPT_KEYS) boolean onlyDeletesRefuse) {
+    static final int LEVEL_OF_KEPT_KEYS = 7;
     static final int LEVEL_OF_NEW_KEYS = 6;
 
     public CatalogFiles(String tableId, List<ParquetSource> sources, @Nullable Deleted deleted, SnapshotTerms terms) {
@@ -55,15 +58,26 @@ public record CatalogFiles(
             SnapshotTerms terms,
             int partsAfter,
             @Nullable Long keysUnwrittenSince) {
-        this(tableId, sources, deleted, terms, partsAfter, keysUnwrittenSince, null, false);
+        this(tableId, sources, deleted, terms, partsAfter, keysUnwrittenSince, null, false, false);
     }
 
     /** For files that have passed {@link LiveKeys} in that state. */
     public CatalogFiles withKeysNewIn(TableState table) {
-        // Such terms rule out every later write themselves.
-        Long since = terms.unchangedSince() == null ? table.instant() : null;
         boolean understood = table.header().level() >= LEVEL_OF_NEW_KEYS;
-        return new CatalogFiles(tableId, sources, deleted, terms, partsAfter, since, null, understood);
+        return new CatalogFiles(
+                tableId, sources, deleted, terms, partsAfter, unlessRuledOut(table), null, understood, false);
+    }
+
+    /** For files that have passed {@link DeletedKeys} in that state. */
+    public CatalogFiles withKeysKeptIn(TableState table) {
+        boolean understood = table.header().level() >= LEVEL_OF_KEPT_KEYS;
+        return new CatalogFiles(
+                tableId, sources, deleted, terms, partsAfter, unlessRuledOut(table), leftOut, false, understood);
+    }
+
+    /** Some terms rule out every later write themselves. */
+    private @Nullable Long unlessRuledOut(TableState checked) {
+        return terms.unchangedSince() == null ? checked.instant() : null;
     }
 
     /** For files that may replace rows. A sequencer of 0.5.0 must be told of the table's own doubts too. */
@@ -71,7 +85,16 @@ public record CatalogFiles(
         List<Integer> doubted = Fillers.fieldsOf(table, fields);
         return doubted.isEmpty()
                 ? this
-                : new CatalogFiles(tableId, sources, deleted, terms, partsAfter, keysUnwrittenSince, doubted, false);
+                : new CatalogFiles(
+                        tableId,
+                        sources,
+                        deleted,
+                        terms,
+                        partsAfter,
+                        keysUnwrittenSince,
+                        doubted,
+                        false,
+                        onlyDeletesRefuse);
     }
 
     /** The ids of the fields whose nulls may be fillers. An import has no snapshot of a client's, and no fillers. */

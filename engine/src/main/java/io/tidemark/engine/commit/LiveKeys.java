@@ -39,14 +39,19 @@ public final class LiveKeys {
                 ready.lookUp(own::forEach, own.key(), live -> live.forEachRemaining(this::refuse));
             }
         } catch (TidemarkException e) {
-            // From a write, any other code would mean that it cannot be repeated.
-            throw e.code() == ErrorCode.INVALID
-                    ? e
-                    : ErrorCode.UNAVAILABLE.error(
-                            "Cannot look for rows that the append would replace. Repeat the request. " + e.getMessage(),
-                            e);
+            throw asErrorOfAWrite("replace", e);
         }
         clearBelow = table.files().nextId();
+    }
+
+    /** From a write, any other code would mean that it cannot be repeated. */
+    static TidemarkException asErrorOfAWrite(String harm, TidemarkException e) {
+        return e.code() == ErrorCode.INVALID
+                ? e
+                : ErrorCode.UNAVAILABLE.error(
+                        "Cannot look for rows that the append would " + harm + ". Repeat the request. "
+                                + e.getMessage(),
+                        e);
     }
 
     private @Nullable KeyLookups indexIn(TableState table) {

@@ -87,6 +87,10 @@ public record OfferedKeys(Storage node, List<Column> key, List<ParquetSource> fi
         return find(Map.of(), _ -> true, encoded::contains);
     }
 
+    Object[] withHash(long wanted) {
+        return find(Map.of(), hash -> hash == wanted, _ -> true).orElseThrow();
+    }
+
     String describe(Object[] values) {
         return describe(key, values);
     }

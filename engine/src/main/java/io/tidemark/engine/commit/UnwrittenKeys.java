@@ -3,6 +3,7 @@ package io.tidemark.engine.commit;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.liveness.DeletesSince;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.part.KeysRef;
@@ -25,9 +26,12 @@ final class UnwrittenKeys {
 
     private final Leadership leader;
     private final long[] own;
+    private final boolean onlyDeletes;
     private long compared;
 
-    UnwrittenKeys(Leadership leader, List<OfferedPart> parts, long since) {
+    /** @param onlyDeletes the commit may replace rows, and only must not bring one back */
+    UnwrittenKeys(Leadership leader, List<OfferedPart> parts, long since, boolean onlyDeletes) {
+        this.onlyDeletes = onlyDeletes;
         this.leader = leader;
         this.own = new long[Math.toIntExact(countOf(parts))];
         int[] filled = {0};
@@ -41,15 +45,19 @@ final class UnwrittenKeys {
     }
 
     /**
-     * Returns the instant through which it has compared. A first import has no keys to compare, so the commit's terms must rule out a later one.
+     * Returns the instant through which it has compared. A first import or a deletion by condition has no keys to compare, so the commit's terms must rule out a later one.
      *
      * @param queued the parts that the state may lack
      */
     long require(List<OfferedPart> queued) {
         TableState now = leader.term().state();
-        Stream<KeysRef> decided =
-                now.tail().keysBetween(compared, now.instant()).stream().map(PartKeys::keys);
-        if (now.horizon() > compared || mayShareAKey(now, Stream.concat(decided, keysOf(queued)))) {
+        Stream<KeysRef> decided = now.tail().keysBetween(compared, now.instant()).stream()
+                .filter(part -> !onlyDeletes || now.files().addedBy(part) == null)
+                .map(PartKeys::keys);
+        List<OfferedPart> rivals = queued.stream()
+                .filter(offer -> !onlyDeletes || offer.part().data() == null)
+                .toList();
+        if (now.horizon() > compared || mayShareAKey(now, Stream.concat(decided, keysOf(rivals)))) {
             // So that the server's next look finds the rival.
             throw ErrorCode.REFUSED.error("Another commit came first, by instant "
                     + leader.term().confirmedState().instant());
@@ -75,6 +83,10 @@ final class UnwrittenKeys {
         Readers readers = Readers.of(leader.term().node());
         AtomicBoolean shared = new AtomicBoolean();
         Consumer<long[]> compare = hashes -> shared.compareAndSet(false, includesOwn(Arrays.stream(hashes)));
+        if (onlyDeletes) {
+            new DeletesSince(readers, now, compared).readHashes(compare);
+            return shared.get();
+        }
         List<DataFile> added = writes.stream()
                 .flatMap(write -> now.files().addedAt(write.instant()).stream())
                 .toList();

@@ -41,19 +41,19 @@ record WipeGuard(
 
     /** @param retired before the parts were read */
     Outcome record(Committed change, RetiredStores retired) {
-        Long since = catalog == null ? null : catalog.keysUnwrittenSince();
-        if (since == null) {
+        if (catalog == null || !(catalog.keysUnwrittenSince() instanceof Long since)) {
             return record(change, retired, null);
         }
         long bytes = UnwrittenKeys.countOf(parts) * Long.BYTES;
         if (bytes > MOST_BYTES_OF_KEYS) {
             return record(change.with(change.terms().withNoWriteAfter(since)), retired, null);
         }
+        boolean onlyDeletes = catalog.onlyDeletesRefuse();
         return HeapGate.during(
                 leader.term().scheduler(),
                 bytes,
                 "the keys of an append",
-                () -> record(change, retired, new UnwrittenKeys(leader, parts, since)));
+                () -> record(change, retired, new UnwrittenKeys(leader, parts, since, onlyDeletes)));
     }
 
     private Outcome record(Committed change, RetiredStores retired, @Nullable UnwrittenKeys unwritten) {

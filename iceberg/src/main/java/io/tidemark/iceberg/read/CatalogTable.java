@@ -63,11 +63,15 @@ public record CatalogTable(
     }
 
     /** Never by its instant, which may be the id of an earlier table's snapshot. */
-    public Optional<Snapshot> find(long id) {
-        return Optional.of(state.snapshots().descendingMap().values().stream()
+    public static Optional<Snapshot> withId(TableState state, long id) {
+        return state.snapshots().descendingMap().values().stream()
                 .map(stored -> SnapshotIds.served(state, stored))
                 .filter(snapshot -> snapshot.id() == id)
-                .findFirst()
+                .findFirst();
+    }
+
+    public Optional<Snapshot> find(long id) {
+        return Optional.of(withId(state, id)
                 .orElseThrow(() -> ErrorCode.EXPIRED.error("Cannot find snapshot " + id + " of table '" + state.name()
                         + "': it has expired, or it is from before the table was made again or restored")));
     }

@@ -26,10 +26,10 @@ import io.tidemark.iceberg.transfer.ImportRequest;
 import io.tidemark.iceberg.transfer.Importer;
 import io.tidemark.iceberg.write.Challenges;
 import io.tidemark.iceberg.write.Cookies;
-import io.tidemark.iceberg.write.EarlierSpecs;
 import io.tidemark.iceberg.write.Handle;
 import io.tidemark.iceberg.write.LoadedSnapshot;
 import io.tidemark.iceberg.write.Sender;
+import io.tidemark.iceberg.write.SessionReads;
 import io.tidemark.iceberg.write.TableCommitter;
 import io.tidemark.timeline.log.Namespaces;
 import io.tidemark.timeline.state.Snapshot;
@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
@@ -158,7 +159,7 @@ public final class IcebergCatalog {
         routes.put(Endpoint.V1_UPDATE_TABLE, this::commit);
         routes.put(Endpoint.V1_DELETE_TABLE, this::dropTable);
         routes.put(Endpoint.V1_SUBMIT_TABLE_SCAN_PLAN, this::plan);
-        routes.put(Endpoint.V1_REPORT_METRICS, IcebergCatalog::takeReport);
+        routes.put(Endpoint.V1_REPORT_METRICS, this::takeReport);
         routes.put(
                 Endpoint.V1_FETCH_TABLE_SCAN_PLAN_TASKS,
                 call -> Reply.of(followed(call.table())
@@ -424,7 +425,11 @@ public final class IcebergCatalog {
         } catch (TidemarkException e) {
             // The client sends no repeat after this, and its next statement must not inherit the read.
             if (e.code() == ErrorCode.INVALID && call.handle().orElse(null) instanceof Handle handle) {
-                return call.leaving(handle.withNoRead(), Reply.error(e));
+                return noting(
+                        call,
+                        server.knownTable(call.table()),
+                        (reads, _) -> reads.noteRefusal(handle.loadedAt()),
+                        call.leaving(handle.withNoRead(), Reply.error(e)));
             }
             throw e;
         }
@@ -491,12 +496,13 @@ public final class IcebergCatalog {
     private Reply marked(TableLoader.Loaded loaded, Call call, Occasion occasion, ClientKind client) {
         Handle anew = Handle.of(loaded.metadata());
         Optional<Handle> open = call.handle().filter(_ -> occasion == Occasion.REFRESH);
-        JsonNode metadata = call.dialect == Dialect.JAVA
-                ? EarlierSpecs.addedTo(loaded.metadata(), loaded.table(), Cookies.of(call.headers))
-                : loaded.metadata();
+        SessionReads reads = new SessionReads(Cookies.of(call.headers), loaded.table());
+        boolean java = call.dialect == Dialect.JAVA;
+        JsonNode metadata = java ? reads.marked(loaded.metadata()) : loaded.metadata();
         return call.leaving(
-                open.map(handle -> handle.refreshedTo(anew)).orElse(anew),
-                toHandle(call, occasion, metadata, loaded.location(), client));
+                        open.map(handle -> handle.refreshedTo(anew)).orElse(anew),
+                        toHandle(call, occasion, metadata, loaded.location(), client))
+                .withCookies(java ? reads.asCookies(call.tablePath()) : List.of());
     }
 
     private Reply toHandle(
@@ -538,19 +544,50 @@ public final class IcebergCatalog {
                     table.current().map(Snapshot::id).orElse(-1L));
         }
         Reply reply = Reply.of(new ScanPlanner(planning(call)).plan(table, request));
-        return afterRead(call, reply);
+        return afterRead(call, Optional.of(table.state()), request, reply);
     }
 
     /** A report is all that shows the scan of a client that plans for itself. */
-    private static Reply takeReport(Call call) {
-        return call.json().path("report-type").asText().equals("scan-report")
-                ? afterRead(call, Reply.NO_CONTENT)
+    private Reply takeReport(Call call) {
+        JsonNode report = call.json();
+        return report.path("report-type").asText().equals("scan-report")
+                ? afterRead(call, tableOfReport(call), report, Reply.NO_CONTENT)
                 : Reply.NO_CONTENT;
     }
 
-    private static Reply afterRead(Call call, Reply reply) {
-        return call.handle()
-                .map(handle -> call.leaving(handle.afterRead(), reply))
+    /** No report is sent twice, so one that cannot be judged still leaves the handle's cookie. */
+    private Optional<TableState> tableOfReport(Call call) {
+        try {
+            return server.knownTable(call.table()).or(() -> server.findTable(call.table()));
+        } catch (TidemarkException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** @param scan a request for a plan, or a report */
+    private static Reply afterRead(Call call, Optional<TableState> table, JsonNode scan, Reply reply) {
+        if (!(call.handle().orElse(null) instanceof Handle handle)) {
+            return reply;
+        }
+        long id = scan.path("snapshot-id")
+                .asLong(scan.path(ScanPlanner.LOADED_SNAPSHOT).asLong());
+        return noting(
+                call,
+                table,
+                (reads, state) -> reads.noteScan(
+                        CatalogTable.withId(state, id).map(Snapshot::instant).orElse(handle.loadedAt()),
+                        handle.loadedAt()),
+                call.leaving(handle.afterRead(), reply));
+    }
+
+    private static Reply noting(
+            Call call, Optional<TableState> table, BiConsumer<SessionReads, TableState> note, Reply reply) {
+        return table.filter(state -> call.dialect == Dialect.JAVA && state.following() == null)
+                .map(state -> {
+                    SessionReads reads = new SessionReads(Cookies.of(call.headers), state.header());
+                    note.accept(reads, state);
+                    return reply.withCookies(reads.asCookies(call.tablePath()));
+                })
                 .orElse(reply);
     }
 

@@ -30,6 +30,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -70,6 +71,13 @@ final class Append {
         /** It replaces the rows of its keys. */
         Commit upsert(TableHeader table, SnapshotTerms terms) {
             return commit(catalog(table, terms).leavingOut(table, kept.get().leftOut));
+        }
+
+        /** The same, but it is refused if one of its keys is deleted after that state. */
+        Commit ofKeysKeptIn(TableState table, SnapshotTerms terms) {
+            return commit(catalog(table.header(), terms)
+                    .leavingOut(table.header(), kept.get().leftOut)
+                    .withKeysKeptIn(table));
         }
 
         /** It is refused if one of its keys is written after that state. */
@@ -136,7 +144,8 @@ final class Append {
     /** Decides which commits since the client's parent snapshot refuse this one: all, those of its own job, or none. */
     SnapshotTerms terms(TableState state, ClientFiles files, Sender sender) {
         long base = instantOf(snapshots.getFirst().parentId(), state);
-        boolean rebased = !forbidsRebasing(state) && (summary.job().isPresent() || isBlind(state, base, files, sender));
+        boolean rebased = !SessionReads.forbidsRebasing(state.header())
+                && (summary.job().isPresent() || isBlind(state, base, files, sender));
         return terms(rebased ? null : base, summary.job().isPresent() ? base : Long.MAX_VALUE);
     }
 
@@ -182,28 +191,44 @@ final class Append {
                 || "true".equals(state.header().properties().get(ServedProperties.REBASE_APPENDS));
     }
 
-    private static boolean forbidsRebasing(TableState state) {
-        return "false".equals(state.header().properties().get(ServedProperties.REBASE_APPENDS));
-    }
-
     /** The refusal is final, since Iceberg Java answers a conflict by sending the same rows again. */
     void requireCurrentRead(TableState state, ClientFiles files, Sender sender) {
-        if (!forbidsRebasing(state)
+        if (!SessionReads.forbidsRebasing(state.header())
                 || !summary.rebasesItself()
                 || state.snapshots().isEmpty()) {
             return;
         }
-        long readAt = Objects.requireNonNullElse(lastRead(state, sender), Long.MAX_VALUE);
-        // Such an engine may scan with no request, and builds its first attempt on what its statement began from.
-        if (summary.ofStatement() && !summary.bySpark() && !sender.onlyWrites()) {
-            readAt = Math.min(readAt, firstBase(files));
-        }
+        long readAt = oldestRead(state, files, sender).orElse(Long.MAX_VALUE);
         if (state.snapshots().lastEntry().getValue().lastWrite() > readAt) {
             throw ErrorCode.INVALID.error(
                     "Cannot commit the append: since this client read the table, another writer has"
                             + " committed. Nothing was changed. Run the statement again, after REFRESH TABLE if Spark has"
                             + " cached the table.");
         }
+    }
+
+    /** The instant after which no row with one of its keys may have been deleted. A program decides that for itself. */
+    Optional<Long> keptSince(TableState state, ClientFiles files, Sender sender) {
+        if (!summary.ofStatement()) {
+            return Optional.empty();
+        }
+        return summary.bySpark() && sender.hidesItsReads(state) && !sender.onlyWrites()
+                ? Optional.of(state.horizon())
+                : oldestRead(state, files, sender);
+    }
+
+    /** The earliest instant that it may have read. */
+    private Optional<Long> oldestRead(TableState state, ClientFiles files, Sender sender) {
+        Stream<Long> reads = Stream.ofNullable(lastRead(state, sender));
+        if (summary.ofStatement()) {
+            SessionReads session = new SessionReads(sender.cookies(), state.header());
+            reads = Stream.concat(reads, files.specs().stream().flatMap(session::ofStatementWith));
+            // Such an engine may scan with no request, and builds its first attempt on what its statement began from.
+            if (!summary.bySpark() && !sender.onlyWrites()) {
+                reads = Stream.concat(reads, Stream.of(firstBase(files)));
+            }
+        }
+        return reads.min(Long::compare);
     }
 
     private @Nullable Long lastRead(TableState state, Sender sender) {

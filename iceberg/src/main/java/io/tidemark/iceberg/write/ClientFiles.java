@@ -39,10 +39,16 @@ import org.apache.iceberg.SnapshotParser;
  *
  * @param data the data files' locations, in order
  * @param metadata the client's manifests and lists, which nothing needs after the commit
+ * @param specs the ids of the partition specs of the added files
  * @param io reads the data and delete files, from the places that the table may
  */
 record ClientFiles(
-        List<String> data, List<DeleteFile> deletes, List<String> metadata, StoreFileIO io, StoreFileIO metadataIo) {
+        List<String> data,
+        List<DeleteFile> deletes,
+        List<String> metadata,
+        List<Integer> specs,
+        StoreFileIO io,
+        StoreFileIO metadataIo) {
     /** Iceberg Java numbers the manifest list of each attempt. */
     private static final Pattern LATER_ATTEMPT = Pattern.compile("(/snap-[0-9]+)-(?:[2-9]|[1-9][0-9]+)-([^/]+)$");
 
@@ -58,8 +64,8 @@ record ClientFiles(
                 store,
                 path -> IcebergPaths.keyOf(store, paths.incoming(), path)
                         .orElseGet(() -> inPlace(policy, table, IcebergPaths.toUri(path))));
-        ClientFiles files =
-                new ClientFiles(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), dataIo, metadataIo);
+        ClientFiles files = new ClientFiles(
+                new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), dataIo, metadataIo);
         for (org.apache.iceberg.Snapshot snapshot : snapshots) {
             files.metadata.add(metadataIo.locate(snapshot.manifestListLocation()));
             for (ManifestFile manifest : snapshot.allManifests(metadataIo)) {
@@ -140,16 +146,19 @@ record ClientFiles(
         if (manifest.hasDeletedFiles()) {
             throw Updates.refuse("take " + manifest.path() + ", which removes files", Append.ONLY_APPENDS);
         }
-        if (manifest.partitionSpecId() != 0 && !EarlierSpecs.include(manifest.partitionSpecId())) {
+        if (manifest.partitionSpecId() != 0 && !SessionReads.isMark(manifest.partitionSpecId())) {
             throw Updates.refuse("take " + manifest.path(), "its files must have no partition");
         }
         metadata.add(metadataIo.locate(manifest.path()));
-        Map<Integer, PartitionSpec> specs = Map.of(manifest.partitionSpecId(), PartitionSpec.unpartitioned());
+        if (manifest.hasAddedFiles()) {
+            specs.add(manifest.partitionSpecId());
+        }
+        Map<Integer, PartitionSpec> specsById = Map.of(manifest.partitionSpecId(), PartitionSpec.unpartitioned());
         if (manifest.content() == ManifestContent.DATA) {
-            added(manifest, ManifestFiles.read(manifest, metadataIo, specs))
+            added(manifest, ManifestFiles.read(manifest, metadataIo, specsById))
                     .forEach(file -> data.add(io.locate(file.location())));
         } else {
-            deletes.addAll(added(manifest, ManifestFiles.readDeleteManifest(manifest, metadataIo, specs)));
+            deletes.addAll(added(manifest, ManifestFiles.readDeleteManifest(manifest, metadataIo, specsById)));
         }
     }
 

@@ -11,6 +11,7 @@ import io.tidemark.engine.cluster.server.FreeName;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.AlterTable;
 import io.tidemark.engine.command.CreateIndex;
+import io.tidemark.engine.commit.DeletedKeys;
 import io.tidemark.engine.commit.LiveKeys;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.settling.KeyIndexing;
@@ -211,13 +212,13 @@ public final class TableCommitter {
             SnapshotTerms terms = append.terms(state, files, sender);
             server.fileRoom().require(files.data());
             Append.Prepared prepared = append.prepare(context, state.header(), state.spec(), files, sender);
-            if (!state.schema().keyed()
-                    || sender.upserts()
-                    || files.deletesByKey()
-                    || files.data().isEmpty()) {
-                server.execute(state, prepared.upsert(state.header(), terms), sender.caller());
+            boolean hasKeys = state.schema().keyed() && !files.data().isEmpty();
+            boolean newKeys = hasKeys && !sender.upserts() && !files.deletesByKey();
+            Optional<Long> keptSince = hasKeys ? append.keptSince(state, files, sender) : Optional.empty();
+            if (newKeys || keptSince.isPresent()) {
+                commitCheckedKeys(state, prepared, terms, newKeys, keptSince, sender.caller());
             } else {
-                commitNewKeys(state, prepared, terms, sender.caller());
+                server.execute(state, prepared.upsert(state.header(), terms), sender.caller());
             }
             discard(files);
         } catch (TidemarkException e) {
@@ -240,22 +241,38 @@ public final class TableCommitter {
     }
 
     /**
-     * Each try looks for live rows of the keys, and the sequencer refuses it if a later commit may have written one. That
-     * commit may also have deleted the key, or only have a hash in common, so the next try looks again.
+     * Each try checks the keys, and the sequencer refuses it if a later commit may have changed the answer. That commit may
+     * also be harmless, or only have a hash in common, so the next try looks again.
+     *
+     * @param newKeys none may have a live row
+     * @param keptSince none may have lost its row after this instant
      */
-    private void commitNewKeys(TableState atArrival, Append.Prepared append, SnapshotTerms terms, Caller caller) {
+    private void commitCheckedKeys(
+            TableState atArrival,
+            Append.Prepared append,
+            SnapshotTerms terms,
+            boolean newKeys,
+            Optional<Long> keptSince,
+            Caller caller) {
         // First, since a scan of a huge table may outlast its client. If this fails, the next append asks again.
-        KeyIndexing.planForAppends(atArrival, context).ifPresent(plan -> {
-            var unused = context.scheduler().start(() -> server.execute(atArrival, new CreateIndex(plan)));
-        });
+        if (newKeys) {
+            KeyIndexing.planForAppends(atArrival, context).ifPresent(plan -> {
+                var unused = context.scheduler().start(() -> server.execute(atArrival, new CreateIndex(plan)));
+            });
+        }
         TableReader reader = server.reader(atArrival);
         LiveKeys live = new LiveKeys(reader, append.keys());
+        DeletedKeys deleted = new DeletedKeys(reader, append.keys(), keptSince.orElse(Long.MAX_VALUE));
         TableState now = atArrival;
         for (int tries = 1; ; tries++) {
             terms.check(now);
-            live.requireNoneIn(now);
+            if (newKeys) {
+                live.requireNoneIn(now);
+            }
+            deleted.requireNoneIn(now);
             try {
-                server.execute(atArrival, append.ofKeysNewIn(now, terms), caller);
+                server.execute(
+                        atArrival, newKeys ? append.ofKeysNewIn(now, terms) : append.ofKeysKeptIn(now, terms), caller);
                 return;
             } catch (TidemarkException e) {
                 if (e.code() != ErrorCode.REFUSED) {
@@ -264,7 +281,8 @@ public final class TableCommitter {
                 if (tries == MOST_TRIES) {
                     throw ErrorCode.REFUSED.error(
                             "Cannot check the append's keys against other commits that keep coming. Append fewer rows at"
-                                    + " a time, or set the catalog option warehouse=upserts. " + e.getMessage(),
+                                    + " a time" + (newKeys ? ", or set the catalog option warehouse=upserts. " : ". ")
+                                    + e.getMessage(),
                             e);
                 }
             }

@@ -44,7 +44,7 @@ class KeyDeletesTest {
         IntFunction<Object[]> key = i -> new Object[] {i + "-".repeat(10_000)};
         KeyEncoder encoder = new KeyEncoder(SCHEMA.keyColumns());
         StoreFileIO io = new StoreFileIO(store, UnaryOperator.identity());
-        ClientFiles files = new ClientFiles(List.of(), List.of(deleteFile(count, key)), List.of(), io, io);
+        ClientFiles files = new ClientFiles(List.of(), List.of(deleteFile(count, key)), List.of(), List.of(), io, io);
         try (SystemScheduler scheduler = new SystemScheduler()) {
             NodeContext context = new NodeContext(
                     scheduler,

@@ -19,8 +19,17 @@ final class WipeMutations {
                             "append-rivals",
                             "An append that may replace no row is compared with the commits in the sequencer's queue",
                             "Compare it only with the decided ones",
-                            new Edit("UnwrittenKeys", "Stream.concat(decided, keysOf(queued))", "decided"))
+                            new Edit("UnwrittenKeys", "Stream.concat(decided, keysOf(rivals))", "decided"))
                     .shownBy("UnwrittenKeysTest#aRivalThatIsNot*"),
+            new Mutation(
+                            "append-late-delete",
+                            "A statement that has read the table is refused by a settled delete after its server's check",
+                            "Compare it only with the deletes in the tail",
+                            new Edit(
+                                    "UnwrittenKeys",
+                                    "new DeletesSince(readers, now, compared).readHashes(compare);",
+                                    ""))
+                    .shownBy("UnwrittenKeysTest#aRewrite*"),
             new Mutation(
                             "append-late-import",
                             "An append that may replace no row is refused by a first import after its last check of keys",

@@ -74,6 +74,27 @@ class UnwrittenKeysTest {
     }
 
     @Test
+    void aRewriteIsRefusedByALaterDeleteOfItsKeyAndNotByAWrite() {
+        Story.tell(TAGGED, story -> {
+            story.write(row(1, "old"), row(2, "old"), row(3, "old"), row(4, "old"));
+            TableState searched = story.state();
+            CatalogFiles rewrite =
+                    new CatalogFiles(searched.id(), List.of(), null, SnapshotTerms.NONE).withKeysKeptIn(searched);
+            story.delete(1);
+            story.compact();
+            story.delete(2);
+            story.write(row(3, "other"));
+
+            for (int deleted = 1; deleted <= 2; deleted++) {
+                Write append = append(story, deleted);
+                assertThat(catchThrowableOfType(TidemarkException.class, () -> commit(story.client, append, rewrite)))
+                        .hasMessageContaining("came first");
+            }
+            commit(story.client, append(story, 3), rewrite);
+        });
+    }
+
+    @Test
     void aSearchThatCleanupOvertakesFindsTheRowInItsNewFile() {
         Story.tell(TAGGED, story -> {
             String searched = story.fileOf(story.write(row(1, "old")));
@@ -138,11 +159,14 @@ class UnwrittenKeysTest {
     }
 
     private static long commit(Client engine, Write append, TableState searched) {
-        return engine.execute(new Commit(
-                append.requestId(),
-                List.of(append.cargo().getFirst().name()),
-                List.of(),
-                true,
-                new CatalogFiles(searched.id(), List.of(), null, SnapshotTerms.NONE).withKeysNewIn(searched)));
+        return commit(
+                engine,
+                append,
+                new CatalogFiles(searched.id(), List.of(), null, SnapshotTerms.NONE).withKeysNewIn(searched));
+    }
+
+    private static long commit(Client engine, Write append, CatalogFiles terms) {
+        return engine.execute(
+                new Commit(append.requestId(), List.of(append.cargo().getFirst().name()), List.of(), true, terms));
     }
 }
