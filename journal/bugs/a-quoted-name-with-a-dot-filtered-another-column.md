@@ -10,4 +10,6 @@
 
 **Test.** `SqlFilterTest.aQuotedNameStaysAsItWasGiven` takes about 1,700 names of awkward pieces, alone, behind a qualifier and before a field.
 
+The same tester saw a stack trace for a sum of 20,000 terms. The guard against deep recursion now covers the whole translation, and not only the parser (`aLongSumIsRefused`, which was not run without it).
+
 **Cost.** A quoted name cannot have the control character U+0001.

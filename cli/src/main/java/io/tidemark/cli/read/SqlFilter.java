@@ -52,7 +52,12 @@ public final class SqlFilter {
     private SqlFilter() {}
 
     public static Filter parse(String sql) {
-        return filterOf(SqlText.parse(sql));
+        try {
+            return filterOf(SqlText.parse(sql));
+        } catch (StackOverflowError e) {
+            // The parser takes a long sum with no recursion, but printing it for an error recurses.
+            throw SqlText.tooLarge("such nesting");
+        }
     }
 
     private static Filter filterOf(Expression sql) {

@@ -62,8 +62,6 @@ final class SqlText {
         } catch (TokenMgrException e) {
             throw ErrorCode.INVALID.error("Invalid filter after " + placeOf(parser.token)
                     + ": a quote is not closed, or a character is not SQL");
-        } catch (StackOverflowError e) {
-            throw tooLarge("such nesting");
         } catch (IllegalArgumentException | IndexOutOfBoundsException | NullPointerException | ClassCastException e) {
             throw unexpected(parser.token);
         } finally {
@@ -153,7 +151,7 @@ final class SqlText {
                                 + ". Text goes in single quotes, and a name that is a word of SQL in double quotes.");
     }
 
-    private static TidemarkException tooLarge(String what) {
+    static TidemarkException tooLarge(String what) {
         return ErrorCode.TOO_LARGE.error("Cannot take a filter with " + what);
     }
 }

@@ -63,6 +63,12 @@ class SqlFilterTest {
     }
 
     @Test
+    void aLongSumIsRefused() {
+        assertThatThrownBy(() -> SqlFilter.parse("a = 1" + " + 1".repeat(20_000)))
+                .isInstanceOf(TidemarkException.class);
+    }
+
+    @Test
     void aQuotedNameStaysAsItWasGiven() {
         List<String> pieces = List.of("a", ".", "[", "]", "[]", "'", "\"", "`", "\\", "@", " ", ":", "--", "#$");
         for (String first : pieces) {
