@@ -17,6 +17,7 @@ The output is like an imported file: it has the quirk `CUT_TIMES`, so all that g
 - A compaction reads the INT96 columns of an unchecked or quirky input twice. Other files, and tables with no INT96, pay at most an earlier read of the footer.
 - The column has no bounds in that output, even for rows that came from other files.
 - A purge no longer ends the copies that PyIceberg needs. It passes over files that have only this quirk, or it would rewrite them for ever.
+- Flink cannot read the output, so [every plan names a copy of it](../bugs/flink-could-not-read-a-compacted-table.md).
 - A worker of 0.6.0 still cuts, until it is upgraded.
 
 ## Trino

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.store.Locations;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -41,7 +43,9 @@ import org.apache.iceberg.util.UUIDUtil;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
@@ -253,6 +257,26 @@ class ManifestReadersTest extends WithJavaCatalog {
         assertThat(servedTo("Apache Iceberg 1.12.0", "/manifests", "fine")).endsWith("manifests");
         assertThat(firstColumn(IcebergGenerics.read(catalog.loadTable(TableIdentifier.of("default", "fine")))))
                 .hasSize(257);
+    }
+
+    /** Flink has no reader for that type, and cannot be told from Spark. */
+    @Test
+    void noPlanNamesACompactedFileWithInt96() throws Exception {
+        for (String name : List.of("fine1", "fine2")) {
+            Path file = write(name, "optional int96 v;", List.of(row -> row.append("v", new NanoTime(2_440_588, 900))));
+            cluster.command("import", "compacted", file.toString());
+        }
+        cluster.client.table("compacted").compact();
+
+        Table table = catalog.loadTable(TableIdentifier.of("default", "compacted"));
+        try (var tasks = table.newScan().planFiles()) {
+            FileScanTask task = tasks.iterator().next();
+            Path file = Locations.pathOf(IcebergPaths.toUri(task.file().location()));
+            try (ParquetFileReader reader = ParquetFileReader.open(new LocalInputFile(file))) {
+                assertThat(reader.getRecordCount()).isEqualTo(2);
+                assertThat(reader.getFileMetaData().getSchema().toString()).doesNotContain("int96");
+            }
+        }
     }
 
     @Test

@@ -183,15 +183,14 @@ class StreamingWriteTest extends WithJavaCatalog {
     @Test
     void underLatestByADeclaredUpsertThatIsLateTakesNoNewerRowOfItsCommit() throws IOException {
         create(Map.of("tidemark.key", "v", "tidemark.latest-by", "id"));
-        try (RESTCatalog upserting = StockClients.connect(
-                cluster.url(0), Map.of("warehouse", "upserts", "rest-metrics-reporting-enabled", "false"))) {
+        try (RESTCatalog upserting = StockClients.connect(cluster.url(0), Map.of("warehouse", "upserts"))) {
             Table table = upserting.loadTable(TableIdentifier.of("default", name));
             DataFile twice = file(table, "k", 5, 1);
 
             delta(table).addRows(twice).addDeletes(positions(table, twice, 0)).commit();
-        }
 
-        assertThat(cluster.scan(name)).containsExactly(List.of("5", "k"));
+            assertThat(cluster.scan(name)).containsExactly(List.of("5", "k"));
+        }
     }
 
     @Test

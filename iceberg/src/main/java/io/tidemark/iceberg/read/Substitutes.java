@@ -150,9 +150,18 @@ record Substitutes(Storage context, TableState state) {
         return files.filter(file -> file.source().binding().isMistyped());
     }
 
-    /** For a plan, which Trino never asks for. Java's readers cut INT96 times rightly, but only into columns with a zone. */
+    /**
+     * For a plan, which Trino never asks for. Spark cuts INT96 times rightly, but only into columns with a zone. Flink asks as
+     * Spark does and cannot read that type, so neither gets a file that a compaction has given it.
+     */
     List<DataFile> withCutTimes(List<DataFile> files, Dialect dialect) {
-        return dialect.mayReadWithArrow() || hasLocalTimes(state.schema().columns()) ? withCutTimes(files) : List.of();
+        return dialect.mayReadWithArrow() || hasLocalTimes(state.schema().columns())
+                ? withCutTimes(files)
+                : files.stream()
+                        .filter(file -> !file.source().outsideStore()
+                                && Binding.CUT_TIMES.equals(
+                                        file.source().binding().quirk()))
+                        .toList();
     }
 
     private static boolean hasLocalTimes(List<Column> fields) {
