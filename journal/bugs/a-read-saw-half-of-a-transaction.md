@@ -29,4 +29,5 @@ The lookup that avoids debt goes back to a head that its own server has reached 
 
 **Tests.** `SourceTransactionsTest` cuts the recording after each snapshot, with both kinds of log, and reads by every route. `HeavyDebtTest.aLookupWithALagGoesBack…` has the overwrite. The simulation's sources now commit transactions, and its analysts accept only heads. The mutations are `follow-heads`, `follow-one-time` and `follow-debt-head`.
 
-Two older checks had to change. `HeavyDebtTest` expected the lagging lookup to stop at a snapshot that no look had found. The simulated client required a read's instant to reach the last acknowledged record, and now requires the last one before any interim snapshots.
+Two older checks had to change. `HeavyDebtTest` expected the lagging lookup to stop at a snapshot that no look had found. It now makes that look, and expects the same rows as before.
+The simulated client required a read's instant to reach the last acknowledged record, and now requires the last one before any interim snapshots. It works that out without `SourceHeads`, and a description must still reach the record itself.

@@ -37,7 +37,7 @@ import io.tidemark.simulation.world.Violation;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Index;
-import io.tidemark.timeline.state.SourceHeads;
+import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableState;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
@@ -151,7 +151,7 @@ public final class Client {
             Violation.unless(oracle.state().header().dropped(), () -> "Two tables have the name " + state.name());
             throw ErrorCode.UNAVAILABLE.error("The table has been made again");
         }
-        checkFresh(floor, state.instant());
+        checkReaches(floor, state.instant());
         return state;
     }
 
@@ -389,8 +389,17 @@ public final class Client {
     }
 
     private void checkFresh(long acknowledged, long instant) {
-        // A record may end in the middle of a source's commit.
-        long floor = SourceHeads.lastInstantThrough(oracle.stateAt(acknowledged), acknowledged);
+        // A record may end in the middle of a source's commit, whose rows no such read may give.
+        long floor =
+                oracle.stateAt(acknowledged).snapshots().headMap(acknowledged, true).descendingMap().values().stream()
+                        .takeWhile(Snapshot::interim)
+                        .mapToLong(snapshot -> snapshot.instant() - 1)
+                        .min()
+                        .orElse(acknowledged);
+        checkReaches(floor, instant);
+    }
+
+    private void checkReaches(long floor, long instant) {
         Violation.unless(
                 instant >= floor,
                 () -> "A read of the latest instant gave " + instant + ", after " + floor + " was acknowledged");

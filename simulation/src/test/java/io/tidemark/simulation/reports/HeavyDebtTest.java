@@ -19,6 +19,8 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Lookups just after a source has added more than a server keeps in memory. */
 class HeavyDebtTest {
@@ -26,32 +28,43 @@ class HeavyDebtTest {
 
     private static final Duration LAG = Duration.ofSeconds(4);
 
+    enum Arrival {
+        COMMITS,
+        TRANSACTION,
+        OVERWRITE
+    }
+
     private int nextId;
     private int rowsOfLaterFiles = 1000;
-    private boolean overwrites;
+    private Arrival arrival = Arrival.COMMITS;
 
     @Test
     void aLookupWithALagReadsAnEarlierSnapshotUntilThatIsTooOld() {
         tell((story, release) -> {
             Count early = count(story, LAG);
-            assertThat(early.count()).isEqualTo(100);
-            assertThat(early.stats().filesScanned()).isZero();
+            assertThat(early.count()).isEqualTo(200);
+            assertThat(early.stats().filesScanned()).isOne();
             story.client.process().sleep(LAG);
             release.run();
             assertThat(count(story, LAG).count()).isEqualTo(nextId);
         });
     }
 
-    @Test
-    void aLookupWithALagGoesBackToNoSnapshotInsideAnOverwrite() {
-        overwrites = true;
-        tell((story, _) -> assertThat(count(story, LAG).count()).isEqualTo(100));
+    @ParameterizedTest
+    @EnumSource(names = {"TRANSACTION", "OVERWRITE"})
+    void aLookupWithALagGoesBackToNoSnapshotInsideACommit(Arrival inOneCommit) {
+        arrival = inOneCommit;
+        tell((story, _) -> {
+            Count early = count(story, LAG);
+            assertThat(early.count()).isEqualTo(100);
+            assertThat(early.stats().filesScanned()).isZero();
+        });
     }
 
     @Test
     void timeThatOnlyTheWallClockHasCountedIsPartOfTheLag() {
         tell((story, _) -> {
-            assertThat(count(story, LAG).count()).isEqualTo(100);
+            assertThat(count(story, LAG).count()).isEqualTo(200);
             story.cluster.servers().getFirst().process().stopClocksFor(LAG, Duration.ZERO);
             story.client.process().sleep(LAG.plusMillis(1));
             assertThat(count(story, LAG).count()).isEqualTo(nextId);
@@ -108,18 +121,32 @@ class HeavyDebtTest {
                     .limit(32)
                     .toList();
             Runnable release = () -> holds.forEach(Hold::release);
-            story.cluster.source().atOnce(true, () -> {
-                if (overwrites) {
-                    writer.removeAllFiles();
-                    nextId = 200;
-                }
-                IntStream.range(0, FILES).forEach(_ -> writer.appendForNow());
-            });
+            addFiles(story, writer);
             story.client.execute(new FollowCommand.CatchUp());
             // A read with a lag would not look for the records of that.
             story.client.table();
             script.accept(story, release);
             release.run();
+        });
+    }
+
+    private void addFiles(Story story, SourceWriter writer) {
+        if (arrival == Arrival.COMMITS) {
+            writer.appendForNow();
+            // Only a look tells this commit from the first snapshot of a transaction.
+            story.client.ask("look", (server, _) -> {
+                server.source(story.state().name()).catchUp();
+                return true;
+            });
+            IntStream.range(1, FILES).forEach(_ -> writer.appendForNow());
+            return;
+        }
+        story.cluster.source().atOnce(true, () -> {
+            if (arrival == Arrival.OVERWRITE) {
+                writer.removeAllFiles();
+                nextId = 200;
+            }
+            IntStream.range(0, FILES).forEach(_ -> writer.appendForNow());
         });
     }
 
