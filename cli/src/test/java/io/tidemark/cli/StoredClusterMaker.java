@@ -39,9 +39,11 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.inmemory.InMemoryCatalog;
@@ -211,6 +213,37 @@ final class StoredClusterMaker {
         shell.ok("clean notes --purge --retain 0s");
         shell.ok("backup s3://lake/backup");
         shell.ok("table alter notes --retain 36500d");
+        cluster.killNode();
+    }
+
+    /** A purge leaves an encrypted checkpoint with pages. The source's last commit has two snapshots, of which the first is empty. */
+    void makeLevelSeven() throws IOException {
+        start("--set upkeep_millis=3600000 --set page_files=2");
+        shell.ok("table create own id:long --key id --retain 36000d");
+        shell.ok("index create own id");
+        IntStream.rangeClosed(1, 6).forEach(id -> lake.put("own/" + id + ".parquet", PlainFile.of(id, id)));
+        shell.ok("import own s3://lake/own");
+        shell.ok("clean own --purge");
+        shell.ok("table alter own --retain 36500d");
+        try (InMemoryCatalog catalog = sourceCatalog()) {
+            Table source = catalog.createTable(SOURCE, PARCELS);
+            DataFile first = dataFile("first", Stream.<Object[]>of(new Object[] {1L, "P1"}));
+            source.newAppend().appendFile(first).commit();
+            publish(source, 1);
+            shell.ok("follow iceberg lake.db.parcels --retain 36500d --index postcode --index id");
+
+            Transaction overwrite = source.newTransaction();
+            overwrite.newDelete().deleteFile(first).commit();
+            overwrite
+                    .newAppend()
+                    .appendFile(dataFile("second", Stream.<Object[]>of(new Object[] {2L, "P2"})))
+                    .commit();
+            overwrite.commitTransaction();
+            copyToTheLake(source, source.snapshot(source.currentSnapshot().parentId()));
+            publish(source, 2);
+            Site.eventually().until(() -> cluster.stateOf("iceberg").snapshots().size() == 3);
+        }
+        shell.ok("backup s3://lake/backup");
         cluster.killNode();
     }
 
@@ -386,18 +419,21 @@ final class StoredClusterMaker {
 
     /** Copies the table's metadata to where a Hadoop catalog looks for it. */
     private void publish(Table source, int version) throws IOException {
+        copyToTheLake(source, source.currentSnapshot());
+        String metadata = TableMetadataParser.toJson(
+                ((HasTableOperations) source).operations().current());
+        lake.put("warehouse/db/parcels/metadata/v" + version + ".metadata.json", metadata.getBytes(UTF_8));
+    }
+
+    private void copyToTheLake(Table source, Snapshot snapshot) throws IOException {
         for (String location : Stream.concat(
-                        Stream.of(source.currentSnapshot().manifestListLocation()),
-                        source.currentSnapshot().allManifests(source.io()).stream()
-                                .map(ManifestFile::path))
+                        Stream.of(snapshot.manifestListLocation()),
+                        snapshot.allManifests(source.io()).stream().map(ManifestFile::path))
                 .toList()) {
             try (InputStream file = source.io().newInputFile(location).newStream()) {
                 lake.put(location.substring("s3://lake/".length()), file.readAllBytes());
             }
         }
-        String metadata = TableMetadataParser.toJson(
-                ((HasTableOperations) source).operations().current());
-        lake.put("warehouse/db/parcels/metadata/v" + version + ".metadata.json", metadata.getBytes(UTF_8));
     }
 
     private void keepADroppedTable() throws IOException, InterruptedException {
