@@ -22,3 +22,5 @@ A tester found three ways past a token's table patterns, and read a fourth.
 **Cost.** Only limited tokens that name files pay: one look at the catalog for each hidden Iceberg source, sixteen at a time, and one request for each plain folder above the file. They get `unavailable` while such a catalog is away.
 
 **Tests.** `HiddenSourceTest` has a table of places, with those that must stay open. `TableAccessTest` lists every folder of a backup and names a source, and `LimpingStoreTest` asks `/health` as four callers.
+
+**A fix that went too far.** I first left the whole cause out of a commit's error, and `StepDownPolicyTest` showed that a full store then no longer said "No space left". The error now keeps the reason, and only its path is taken out (`StoreTroubleTest`).

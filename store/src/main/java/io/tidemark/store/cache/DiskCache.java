@@ -146,6 +146,8 @@ public final class DiskCache implements AutoCloseable {
     }
 
     public long usedBytes() {
+        // The cache adds up the changes of several threads only later.
+        blocks.cleanUp();
         return blocks.policy().eviction().orElseThrow().weightedSize().orElseThrow();
     }
 

@@ -1,6 +1,7 @@
 package io.tidemark.store.health;
 
 import java.time.Duration;
+import java.util.regex.Pattern;
 
 /**
  * A store has failed this process, or kept it waiting, for seconds on end.
@@ -18,8 +19,16 @@ public record StoreTrouble(
     /** A commit has about 15 s, for four requests in turn and the two of the slot before its own. */
     private static final Duration SLOWEST_FOR_A_COMMIT = Duration.ofMillis(2500);
 
+    /** From the first word with a slash to the last, since a name may have spaces. */
+    private static final Pattern PATHS = Pattern.compile("\\S*/(.*/)?[^\\s:]*", Pattern.DOTALL);
+
     public String problem() {
         return summary + " " + cause;
+    }
+
+    /** For any caller with a token. */
+    public String withoutObjects() {
+        return summary + " " + PATHS.matcher(cause).replaceFirst("an object");
     }
 
     public String withoutPaths() {

@@ -388,7 +388,8 @@ final class HostedTable implements TableSource {
                 if (e.code() != ErrorCode.UNAVAILABLE || !copies.worthRepeating() || !inTime.getAsBoolean()) {
                     throw outage(command, startNanos)
                             .filter(_ -> e.code() == ErrorCode.UNAVAILABLE)
-                            .map(found -> ErrorCode.UNAVAILABLE.error("The outcome is unknown. " + found.summary(), e))
+                            .map(found ->
+                                    ErrorCode.UNAVAILABLE.error("The outcome is unknown. " + found.withoutObjects(), e))
                             .orElse(e);
                 }
                 heard = ". The attempt before got: " + e.getMessage();
