@@ -13,7 +13,7 @@ The rule is now that a run checks and copies all that a state needs, publishes t
 | One object with all the small changes | The lists of a large table can have hundreds of megabytes. |
 | **Notes before the step, and a restore that ends the job** | Taken. Each note is right whenever it lands, so runs still need no lock. 0.6.0 does not look where they lie, so both releases can write into one place during an upgrade. |
 
-`backup.pml` still describes the checkpoints and their objects. The notes have not been modelled. `CutBackupTest` cuts one run after every change, but not two at once.
+`backup.pml` still describes the checkpoints and their objects. Of the notes, only [those for a full place](../bugs/a-backups-full-place-stayed-full.md) have been modelled. `CutBackupTest` cuts one run after every change, but not two at once.
 
 ## Telling that the cluster has gone back
 

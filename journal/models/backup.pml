@@ -15,9 +15,12 @@ byte state;             /* of the table */
 byte source = named(0); /* the objects that the cluster has */
 byte copies;            /* those that the backup has */
 byte checkpoints;       /* the states that the backup has */
+byte coming;            /* the states that runs have announced */
+byte barred;            /* no checkpoint below this may come */
 byte acknowledged;      /* the newest state that a finished run has promised */
 
-#define newest (checkpoints >= 8 -> 3 : (checkpoints >= 4 -> 2 : (checkpoints >= 2 -> 1 : 0)))
+#define newestOf(states) (states >= 8 -> 3 : (states >= 4 -> 2 : (states >= 2 -> 1 : 0)))
+#define newest newestOf(checkpoints)
 
 active proctype table() {
   do
@@ -35,8 +38,23 @@ inline sweep() {
   }
 }
 
+/* The place is full. A note goes only once a checkpoint has reached its slot, and then it decides nothing, so here it stays. */
+inline makeRoom() {
+#ifndef NO_BAR
+  barred = (own > barred -> own : barred);
+#endif
+#ifndef OVERLOOK_COMING
+  seen = coming & (bitOf(own) - 1);
+#endif
+  held = checkpoints;
+  if
+  :: seen && (!held || newestOf(seen) > newestOf(held))
+  :: else -> before = before & ~(held -> named(newestOf(held)) : 0); sweep()
+  fi
+}
+
 active [RUNS] proctype backup() {
-  byte began = state, before, own, o;
+  byte began = state, before, own, o, seen, held;
   bit whole;
 pass:
 #ifdef LIST_AFTER_STATE
@@ -46,6 +64,10 @@ pass:
   before = copies;
   own = state;
 #endif
+  if
+  :: makeRoom(); goto end
+  :: skip
+  fi;
   whole = 1;
   for (o : own .. own + 1) {
     if
@@ -63,6 +85,11 @@ pass:
   :: else
   fi;
 #endif
+  coming = coming | bitOf(own);
+  if
+  :: barred > own -> goto pass
+  :: else
+  fi;
 #ifdef SWEEP_FIRST
   sweep();
 #endif
@@ -74,6 +101,8 @@ pass:
 #endif
   sweep();
   atomic { assert(own >= began); acknowledged = (own > acknowledged -> own : acknowledged) }
+end:
+  skip
 }
 
 active proctype restorer() {

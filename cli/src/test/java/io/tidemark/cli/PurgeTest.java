@@ -3,17 +3,23 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.minio.MinioServer;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -104,11 +110,7 @@ class PurgeTest {
     void aVersionedBucketWithADotNamedObjectIsErased() throws IOException {
         assumeTrue(MinioServer.isRequiredOrInstalled());
         try (MinioServer minio = MinioServer.start(folder.resolve("minio"));
-                S3Client s3 = S3Client.builder()
-                        .endpointOverride(minio.endpoint())
-                        .region(Region.US_EAST_1)
-                        .forcePathStyle(true)
-                        .build()) {
+                S3Client s3 = clientOf(minio)) {
             URI store = minio.createBucket("kept");
             s3.putBucketVersioning(
                     put -> put.bucket("kept").versioningConfiguration(it -> it.status(BucketVersioningStatus.ENABLED)));
@@ -132,6 +134,91 @@ class PurgeTest {
                 assertThat(site.ids("scan t")).containsExactly(2L);
             }
         }
+    }
+
+    @Test
+    void theOldVersionOfALostListStaysUntilItIsGivenUp() throws IOException {
+        assumeTrue(MinioServer.isRequiredOrInstalled());
+        try (MinioServer minio = MinioServer.start(folder.resolve("minio"));
+                S3Client s3 = clientOf(minio)) {
+            URI store = minio.createBucket("kept");
+            s3.putBucketVersioning(
+                    put -> put.bucket("kept").versioningConfiguration(it -> it.status(BucketVersioningStatus.ENABLED)));
+            try (Site site = new Site(folder, store)) {
+                site.put("t/a.parquet", 1, 2);
+                site.shell.ok("import t lake/t --key id");
+                site.shell.ok("delete t --key 1");
+                site.shell.ok("compact t --purge");
+                site.shell.ok(CLEAN);
+                String lists = "tables/" + site.info("t").id() + "/released/";
+                String witnesses = "witness/@released/" + site.info("t").id() + "/";
+                Function<String, List<ObjectVersion>> versions = prefix -> s3.listObjectVersions(
+                                list -> list.bucket("kept").prefix(prefix))
+                        .versions();
+
+                for (String lost : List.of(lists, witnesses)) {
+                    s3.deleteObject(delete -> delete.bucket("kept")
+                            .key(versions.apply(lost).getFirst().key()));
+                    assertThat(site.left(CLEAN)).anyMatch(holder -> holder.startsWith("unlisted_imports"));
+                    assertThat(versions.apply(lists)).hasSize(1);
+                }
+
+                s3.putObject(put -> put.bucket("kept").key(witnesses + "waived-1"), RequestBody.empty());
+                site.shell.ok(CLEAN);
+                assertThat(versions.apply(lists)).isEmpty();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.LEAST, FeatureLevel.NEWEST})
+    void aDiskCacheForgetsAReleasedFileThatStillExists(int level) throws IOException {
+        assumeTrue(MinioServer.isRequiredOrInstalled());
+        try (MinioServer minio = MinioServer.start(folder.resolve("minio"));
+                S3Client s3 = clientOf(minio)) {
+            URI store = minio.createBucket("store");
+            minio.createBucket("lake");
+            s3.putObject(put -> put.bucket("lake").key("t/a.parquet"), RequestBody.fromBytes(PlainFile.of(1, 20_000)));
+            Path cache = Files.createDirectories(folder.resolve("node/cache"));
+            try (Site site = new Site(
+                    folder,
+                    store,
+                    "--allow=s3://lake/",
+                    "--dir=" + cache.getParent(),
+                    "--feature-level=" + level,
+                    "--set=upkeep_millis=3600000")) {
+                site.shell.ok("import t s3://lake/t/ --key id");
+                site.shell.ok("index create t id --name by_id");
+                AtomicInteger next = new AtomicInteger();
+                Site.eventually().until(() -> {
+                    site.shell.ok("lookup t by_id " + (1 + next.addAndGet(997) % 20_000));
+                    return hasTheStartOfAFile(cache);
+                });
+                site.shell.ok("delete t --key 1");
+                site.shell.ok("compact t --purge");
+
+                assertThat(site.left(CLEAN)).contains("released a.parquet");
+
+                assertThat(hasTheStartOfAFile(cache)).isFalse();
+            }
+        }
+    }
+
+    private static boolean hasTheStartOfAFile(Path cache) throws IOException {
+        for (Path block : Site.objects(cache, "")) {
+            if (Files.readString(block, StandardCharsets.ISO_8859_1).contains("PAR1")) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static S3Client clientOf(MinioServer minio) {
+        return S3Client.builder()
+                .endpointOverride(minio.endpoint())
+                .region(Region.US_EAST_1)
+                .forcePathStyle(true)
+                .build();
     }
 
     /** Returns the table's id. */

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.FolderStore;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.log.Namespaces;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +28,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.pcollections.TreePMap;
 
 /** No damage passes from a cluster into its backup, or stays there once the cluster is sound. */
 @Tag("slow")
@@ -88,19 +94,72 @@ class RottenBackupTest {
         });
     }
 
-    @Test
-    void aListThatTheClusterHasLostStaysInTheBackup() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aListThatTheClusterHasLostStaysInTheBackupUntilItIsGivenUp(boolean withItsWitness) throws IOException {
         fill();
         ObjectStore place = new MemoryStore();
         cluster().backUp(place);
         List<String> lists = objectsOfTables(place).stream()
                 .filter(object -> kindOf(object).equals("released"))
                 .toList();
-        new FolderStore(folder.resolve("store")).delete(lists);
+        ObjectStore store = new FolderStore(folder.resolve("store"));
+        List<String> witnesses = locationsIn(store, "witness/@released/");
+        store.delete(lists);
+        store.delete(withItsWitness ? witnesses : List.of());
 
         cluster().backUp(place);
 
         assertThat(objectsOfTables(place)).containsAll(lists);
+
+        store.delete(witnesses);
+        store.put(witnesses.getFirst().replaceFirst("[^/]+$", "waived-1"), new byte[0]);
+        cluster().backUp(place);
+
+        assertThat(objectsOfTables(place)).doesNotContainAnyElementsOf(lists);
+    }
+
+    @Test
+    void notesThatTheClusterHasLostStayInTheBackup() throws IOException {
+        Site.idle(folder).close();
+        ObjectStore store = new FolderStore(folder.resolve("store"));
+        List<String> notes = List.of("places/a/b", "witness/@dropped/t/7", "catalog/@bare/t/a");
+        notes.forEach(note -> store.put(note, new byte[0]));
+        ObjectStore place = new MemoryStore();
+        cluster().backUp(place);
+        store.delete(notes);
+
+        cluster().backUp(place);
+
+        assertThat(locationsIn(place, "")).containsAll(notes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostNamespacesStayInTheBackupUntilTheyAreGivenUp(boolean withALaterChange) throws IOException {
+        Site.idle(folder).close();
+        try (SystemScheduler scheduler = new SystemScheduler();
+                ObjectStore store = new FolderStore(folder.resolve("store"))) {
+            ObjectStore place = new MemoryStore();
+            Namespaces live = new Namespaces(store, scheduler);
+            Namespaces held = new Namespaces(place, scheduler);
+            live.update(all -> all.plus("sales", TreePMap.empty()));
+            cluster().backUp(place);
+            store.delete(locationsIn(store, "catalog/@namespaces/"));
+
+            assertThatThrownBy(() -> cluster().backUp(place))
+                    .isInstanceOf(DamagedObjectException.class)
+                    .hasMessageContaining("catalog/@namespaces/");
+            assertThat(held.all()).containsOnlyKeys("sales");
+
+            store.delete(locationsIn(store, "witness/@namespaces/"));
+            if (withALaterChange) {
+                live.update(all -> all.plus("stock", TreePMap.empty()));
+            }
+            cluster().backUp(place);
+
+            assertThat(held.all()).isEqualTo(live.all());
+        }
     }
 
     @Test

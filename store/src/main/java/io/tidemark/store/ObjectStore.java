@@ -177,8 +177,12 @@ public interface ObjectStore extends AutoCloseable {
         return List.of();
     }
 
-    /** Has the disk caches in front of this store erase what they have of objects that are gone. One that is out of reach does so within a day. */
-    default void eraseCachedIfDeleted() {}
+    /**
+     * Has the disk caches in front of this store erase what they have of objects that are gone. One that is out of reach does so within a day.
+     *
+     * @param alsoFrom they also erase the objects whose locations begin with it
+     */
+    default void eraseCached(@Nullable String alsoFrom) {}
 
     /** The absolute URI under which other programs find an object or a folder. */
     default String uriOf(String location) {

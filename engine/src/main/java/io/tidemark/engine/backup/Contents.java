@@ -23,7 +23,16 @@ final class Contents {
     static Set<String> of(TableState state) {
         state.requireListable(
                 OBJECTS_PER_FILE * state.files().matching(IN_STORE).count());
-        return described(state).flatMap(NamedObject::locations).collect(Collectors.toCollection(HashSet::new));
+        return Stream.concat(described(state).flatMap(NamedObject::locations), claimsOfFormerNames(state))
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    /** A read at such a name needs its claim. Those that no read was given have none. */
+    private static Stream<String> claimsOfFormerNames(TableState state) {
+        return state.snapshots().values().stream()
+                .filter(_ -> !state.header().dropped())
+                .flatMap(snapshot -> snapshot.formerNames().stream())
+                .map(state.paths()::claimOf);
     }
 
     static Stream<NamedObject> described(TableState state) {

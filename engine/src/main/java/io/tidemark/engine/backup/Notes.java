@@ -3,6 +3,8 @@ package io.tidemark.engine.backup;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.log.Namespaces;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,7 +18,11 @@ final class Notes {
     private static final String PLACES = "places/";
     private static final String NAMESPACES = "catalog/@namespaces/";
     private static final String REQUESTS = "catalog/@requests/";
+    private static final String BARE = "catalog/@bare/";
     private static final List<String> FOLDERS = List.of("catalog/", PLACES, DROPS);
+
+    /** A cluster never deletes these, so it has lost any that it lacks. */
+    private static final List<String> LASTING = List.of(PLACES, DROPS, BARE);
 
     /** These are about running nodes and their stores, or about rows that a backup does not hold. */
     private static final List<String> LEFT_OUT = Stream.of(
@@ -36,18 +42,21 @@ final class Notes {
         this.copier = copier;
     }
 
-    /** Returns those that the cluster no longer has. */
+    /** Returns those that the cluster has deleted, if {@link #requireSound} then passes. */
     List<String> copyAll() {
         Mirror all = Mirror.of(copier, FOLDERS, this::isNote);
         held.addAll(all.kept());
         copy(all.added());
-        return all.gone();
+        copy(rewrittenNamespaces());
+        return all.gone().stream()
+                .filter(note -> LASTING.stream().noneMatch(note::startsWith))
+                .toList();
     }
 
     /** Those that may guard a state which was read after {@link #copyAll}. Listing all for each table would take too long. */
     void copyFor(String name, String tableId) {
         List<String> folders = List.of(
-                "catalog/@bare/" + name + "/",
+                BARE + name + "/",
                 "catalog/@indexes/" + tableId + "/",
                 "catalog/@level/",
                 REQUESTS + name + "/",
@@ -68,11 +77,21 @@ final class Notes {
         droppedIds.add(tableId);
     }
 
-    /** A damaged note has not been copied, so it must not replace an earlier one. */
+    /** A note that is damaged or lost has not been copied, so it must not replace an earlier one. */
     void requireSound() {
+        new Namespaces(copier.cluster, copier.scheduler).all();
         damaged.values().stream().findFirst().ifPresent(damage -> {
             throw damage;
         });
+    }
+
+    /** Once an operator has given up a change, the next one takes its name. Only the newest record counts, which is listed first. */
+    private List<ObjectInfo> rewrittenNamespaces() {
+        return copier.cluster.list(NAMESPACES, 1).stream()
+                .filter(newest -> held.contains(newest.location()))
+                .filter(newest ->
+                        !Arrays.equals(copier.cluster.get(newest.location()), copier.backup.get(newest.location())))
+                .toList();
     }
 
     private void copy(List<ObjectInfo> notes) {

@@ -1,6 +1,7 @@
 package io.tidemark.engine.backup;
 
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Upload;
 import io.tidemark.timeline.state.DataFile;
@@ -42,12 +43,20 @@ public record OutsideFiles(long files, long bytes, String folder, String list) {
         if (folder == null) {
             return null;
         }
-        // Paths may hold values. No job has pin 0, so a restored table's cleanup deletes the list.
-        String list = state.paths().workPrefix(0) + "outside-files-" + files + "-" + checksum.getValue() + ".txt";
+        String list = startOfLists(state.paths()) + files + "-" + checksum.getValue() + ".txt";
         if (backup.stat(list).isEmpty()) {
             writeList(backup, list, state);
         }
         return new OutsideFiles(files, bytes, folder.equals("s3://") ? "" : folder, backup.uriOf(list));
+    }
+
+    static boolean isList(TablePaths paths, String location) {
+        return location.startsWith(startOfLists(paths));
+    }
+
+    /** Paths may hold values. No job has pin 0, so a restored table's cleanup deletes the list. */
+    private static String startOfLists(TablePaths paths) {
+        return paths.workPrefix(0) + "outside-files-";
     }
 
     private static void writeList(ObjectStore backup, String list, TableState state) {

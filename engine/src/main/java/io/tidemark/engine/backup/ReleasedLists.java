@@ -3,9 +3,8 @@ package io.tidemark.engine.backup;
 import io.tidemark.engine.cleanup.ReleasedFiles;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
+import io.tidemark.timeline.state.TableState;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -49,18 +48,13 @@ record ReleasedLists(Copier copier, TablePaths paths, Mirror mirror) {
         return Stream.concat(mirror.kept().stream(), mirror.gone().stream());
     }
 
-    /** A list goes only for its successor, or with its witness, which an operator deletes. Otherwise the cluster has lost it. */
-    Stream<String> givenUp() {
-        Set<String> settled = Stream.concat(
-                        Stream.concat(
-                                        mirror.kept().stream(),
-                                        mirror.added().stream().map(ObjectInfo::location))
-                                .filter(this::isList)
-                                .map(list -> ReleasedFiles.witnessOf(paths, list)),
-                        mirror.gone().stream())
-                .collect(Collectors.toSet());
-        return mirror.gone().stream()
-                .filter(location -> !isList(location) || settled.contains(ReleasedFiles.witnessOf(paths, location)));
+    /** What the cluster has deleted, and not lost. */
+    Stream<String> givenUp(TableState state) {
+        List<String> present = Stream.concat(
+                        mirror.kept().stream(), mirror.added().stream().map(ObjectInfo::location))
+                .toList();
+        ReleasedFiles inCluster = new ReleasedFiles(Uncached.of(copier.scheduler, copier.cluster), paths);
+        return mirror.gone().stream().filter(inCluster.awaited(state, present).negate());
     }
 
     private boolean isList(String location) {

@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +25,8 @@ import java.util.stream.Stream;
  * witness/@backups/runs/TABLE/open/NAME@RUN          empty; the table is gaining or losing its name
  * witness/@backups/runs/TABLE/waiting/LOCATION@SLOT  an object that belongs there once a checkpoint has reached that slot
  * witness/@backups/runs/TABLE/checked/SHARES@SLOT    empty; so many shares of the copies beside that checkpoint have been checked
+ * witness/@backups/runs/TABLE/coming/RUN@SLOT        empty; that run may be writing a checkpoint of that slot
+ * witness/@backups/runs/TABLE/barred/@SLOT           empty; no further checkpoint below that slot may come
  * </pre>
  */
 final class RunNotes {
@@ -32,6 +36,8 @@ final class RunNotes {
     private static final String OPEN = "open/";
     private static final String WAITING = "waiting/";
     private static final String CHECKED = "checked/";
+    private static final String COMING = "coming/";
+    private static final String BARRED = "barred/";
 
     private final ObjectStore store;
     private final String folder;
@@ -98,9 +104,32 @@ final class RunNotes {
                         .orElse(0);
     }
 
+    /**
+     * Returns the slot of a bar to that checkpoint, if it has one. This and {@link #barBelow} both write and then list, so one sees
+     * the other.
+     */
+    OptionalLong announce(long slot, String run) {
+        String note = folder + COMING + run + "@" + slot;
+        add(note);
+        OptionalLong bar = slotsNowIn(BARRED).filter(barred -> barred > slot).max();
+        bar.ifPresent(_ -> remove(Stream.of(note)));
+        return bar;
+    }
+
+    /** Returns the highest slot below this one whose checkpoint may still come, or 0. */
+    long barBelow(long slot) {
+        add(folder + BARRED + "@" + slot);
+        return slotsNowIn(COMING).filter(coming -> coming < slot).max().orElse(0);
+    }
+
+    private LongStream slotsNowIn(String kind) {
+        return store.list(folder + kind, Integer.MAX_VALUE).stream().mapToLong(note -> slotOf(note.location()));
+    }
+
     /** Removes those that a complete checkpoint of this slot has made needless. */
     void forgetThrough(long slot) {
-        remove(Stream.concat(of(WAITING), of(CHECKED))
+        remove(Stream.of(WAITING, CHECKED, COMING, BARRED)
+                .flatMap(this::of)
                 .filter(note -> slotOf(note) <= slot && !note.equals(checked(slot, ALL_SHARES))));
     }
 

@@ -2,7 +2,6 @@ package io.tidemark.engine.backup;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
-import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.job.NamedObject;
@@ -27,11 +26,6 @@ import java.util.stream.Stream;
 
 /** Holds some objects to the sizes and checksums that a state has for them. */
 final class Soundness implements Copier.Check {
-    private record Reader(
-            @Override Scheduler scheduler,
-            @Override ObjectStore store,
-            @Override ReadCache cache) implements Storage {}
-
     private final TableState state;
     private final Scheduler scheduler;
     private final Map<String, List<NamedObject>> byLocation = new HashMap<>();
@@ -69,12 +63,12 @@ final class Soundness implements Copier.Check {
     public void require(ObjectInfo object, ObjectStore bytes) {
         List<NamedObject> all = byLocation.getOrDefault(object.location(), List.of());
         if (all.isEmpty()) {
-            // No state names a list of replaced files.
+            // No state describes a list of replaced files, or a claim.
             requireSealed(object, bytes);
         }
         List<NamedObject> vital =
                 all.stream().filter(named -> named.isIrreplaceableIn(state)).toList();
-        Storage reader = new Reader(scheduler, bytes, new ReadCache(scheduler, 0));
+        Storage reader = Uncached.of(scheduler, bytes);
         (vital.isEmpty() ? all : vital)
                 .forEach(named -> read(named, object, reader).run());
     }

@@ -7,6 +7,7 @@ import io.tidemark.engine.cleanup.TableFolder;
 import io.tidemark.engine.job.NamedObject;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.Reserve;
 import io.tidemark.store.Unfinished;
 import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.TableLog;
@@ -18,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings one table's backup to a fresh state, which it stores as a checkpoint. Runs need no lock, by three rules
+ * Brings one table's backup to a fresh state, which it stores as a checkpoint. Runs need no lock, by four rules
  * (journal/models/backup.pml):
  *
  * <ol>
@@ -34,6 +36,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Only then are objects deleted, and only those that the backup had before the state was read. An earlier state
  *       named those, so if this one does not, no later one will.
  *   <li>Only checkpoints of lower slots are deleted.
+ *   <li>In a full place, such objects go sooner unless the checkpoint names them, once no state between the two can come.
  * </ol>
  */
 final class TableCopy {
@@ -41,6 +44,9 @@ final class TableCopy {
 
     /** A pin holds up all of a table's cleanup and erasure, so more than this is first copied without one. */
     private static final long BYTES_UNDER_A_PIN = 256 << 20;
+
+    /** Below it, a server may write a checkpoint into a backup with no notice. */
+    private static final int ANNOUNCED_FROM_LEVEL = 7;
 
     private static final int MOST_SETBACKS = 4;
     private static final Duration AFTER_A_SETBACK = Duration.ofMillis(250);
@@ -128,7 +134,15 @@ final class TableCopy {
         }
         Set<String> unsound = rottenAmong(wanted, before, head, heldSlot);
         List<ObjectInfo> lacking = lacking(wanted, without(unsound, before));
-        Copier.Outcome copied = copier.copy(lacking, new Soundness(head.state(), lacking, copier.scheduler));
+        Copier.Outcome copied;
+        try {
+            copied = copier.copy(lacking, new Soundness(head.state(), lacking, copier.scheduler));
+        } catch (TidemarkException e) {
+            if (Reserve.isFull(e)) {
+                makeRoom(head, without(wanted, before).keySet());
+            }
+            throw e;
+        }
         copied.sound().forEach(object -> unsound.remove(object.location()));
         bytesOfLastPass = copied.sound().stream().mapToLong(ObjectInfo::size).sum();
         Map<String, ObjectInfo> after =
@@ -136,7 +150,8 @@ final class TableCopy {
         if (!listsAreOfTheState
                 || !copied.sound().stream().allMatch(object -> has(after, object))
                 || !isWhole(head, after, copied.damaged())
-                || (!dropped && !released.copyToWaitFor(head.slot(), notes))) {
+                || (!dropped && !released.copyToWaitFor(head.slot(), notes))
+                || (head.slot() > heldSlot && isBarred(head))) {
             return false;
         }
 
@@ -144,7 +159,7 @@ final class TableCopy {
         removeNeedless(
                 head,
                 Stream.concat(
-                        dropped ? released.held() : released.givenUp(),
+                        dropped ? released.held() : released.givenUp(head.state()),
                         before.keySet().stream()
                                 .filter(location -> (!wanted.contains(location) || unsound.contains(location))
                                         && !TableFolder.of(paths, location).isBackedUpWhole()
@@ -157,6 +172,41 @@ final class TableCopy {
                         .sum(),
                 outside);
         return true;
+    }
+
+    /**
+     * Deletes what runs that failed have left, or the place would stay full for good.
+     *
+     * @param unwanted copies that the backup had before this state was read, and that it does not name
+     */
+    private void makeRoom(Head head, Set<String> unwanted) {
+        if (unwanted.isEmpty() || head.state().header().level() < ANNOUNCED_FROM_LEVEL) {
+            return;
+        }
+        long coming = notes.barBelow(head.slot());
+        long heldSlot = log.latestCheckpointSlot();
+        if (coming > heldSlot) {
+            return;
+        }
+        Set<String> needed = heldSlot == 0
+                ? Set.of()
+                : Contents.of(log.checkpoints()
+                        .read(heldSlot, head.state(), copier.scheduler)
+                        .state());
+        copier.remove(unwanted.stream()
+                .filter(location -> !needed.contains(location)
+                        && !TableFolder.of(paths, location).isBackedUpWhole()
+                        && !OutsideFiles.isList(paths, location))
+                .sorted()
+                .toList());
+    }
+
+    private boolean isBarred(Head head) {
+        OptionalLong bar = notes.announce(head.slot(), run.id());
+        if (bar.isPresent() && table.latest().slot() < bar.getAsLong()) {
+            throw hasGoneBack(head);
+        }
+        return bar.isPresent();
     }
 
     /** The checkpoint is the one step. What must come with it is written first, in a form that counts only once it is there. */

@@ -4,6 +4,7 @@ import io.tidemark.core.FeatureLevel;
 import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
+import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -15,16 +16,20 @@ public final class CopyErasure {
     private CopyErasure() {}
 
     public static void onEveryWorker(Term term) {
-        EraseCopies task = new EraseCopies(term.state().paths());
-        if (term.state().header().level() < FeatureLevel.neededBy(task)) {
-            return;
-        }
+        TableState state = term.state();
+        // Their owner deletes them only after the purge.
+        String released =
+                new ReleasedFiles(term.node(), state.paths()).commonStart(state).orElse(null);
         // Only this lane reads through the disk cache.
         TaskGroup group = new TaskGroup(Lane.READ);
-        CompletableFuture<?>[] each = term.board().workers().stream()
-                .map(worker -> term.board().submit(term.state().id(), task, group, worker))
+        CompletableFuture<?>[] each = Stream.of(
+                        new EraseCopies(state.paths(), released), new EraseCopies(state.paths(), null))
+                .filter(task -> FeatureLevel.neededBy(task) <= state.header().level())
+                .limit(1)
+                .flatMap(task -> term.board().workers().stream()
+                        .map(worker -> term.board().submit(state.id(), task, group, worker)))
                 .toArray(CompletableFuture<?>[]::new);
-        term.node().store().eraseCachedIfDeleted();
+        term.node().store().eraseCached(released);
         term.scheduler().awaitDone(CompletableFuture.allOf(each), LONGEST_WAIT);
         Stream.of(each).forEach(late -> late.cancel(false));
     }

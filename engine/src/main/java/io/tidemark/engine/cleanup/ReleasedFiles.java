@@ -21,6 +21,7 @@ import io.tidemark.timeline.state.TableState;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -220,6 +222,31 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
                 .forEach(witness -> node.store().putIfAbsent(witness, new byte[0]));
     }
 
+    /** Holds for a list that is gone, if its copies are the way back. */
+    Predicate<String> awaited(TableState state) {
+        return awaited(
+                state, Stream.concat(lists().stream(), witnesses().stream()).toList());
+    }
+
+    /**
+     * A list goes only for its successor, or once an operator has given it up. Otherwise the store has lost it.
+     *
+     * @param present the lists and witnesses that the store had at one look
+     */
+    public Predicate<String> awaited(TableState state, Collection<String> present) {
+        Set<String> all = Set.copyOf(present);
+        Set<String> succeeded = all.stream()
+                .filter(location -> location.startsWith(paths.released()))
+                .map(this::witnessOf)
+                .collect(Collectors.toSet());
+        return list -> !state.header().dropped()
+                && list.startsWith(paths.released())
+                && !succeeded.contains(witnessOf(list))
+                && (hasOnlyVersions(list)
+                        || all.contains(witnessOf(list))
+                        || missingWaiver(state).isPresent());
+    }
+
     /** The lists that are damaged, and the witnesses of those that are gone. */
     Stream<String> lost() {
         List<String> witnesses = witnesses();
@@ -239,12 +266,8 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
                 .toList();
     }
 
-    private String witnessOf(String list) {
-        return witnessOf(paths, list);
-    }
-
     /** A list shares it with its successors. */
-    public static String witnessOf(TablePaths paths, String list) {
+    private String witnessOf(String list) {
         return witnessFolder(paths)
                 + list.substring(
                         paths.released().length(),
@@ -282,6 +305,20 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
                             ? unveil(file, lakes).stream()
                             : Stream.of(file).filter(_ -> present.contains(file.location())));
         });
+    }
+
+    /** What the locations of all begin with that may hold erased rows. It asks for no file. */
+    Optional<String> commonStart(TableState state) {
+        return lists().stream()
+                .flatMap(this::readOrItsSuccessor)
+                .flatMap(List::stream)
+                .filter(file -> !file.veiled() && file.mayHoldErasedRows(state))
+                .map(Released::location)
+                .reduce((one, other) -> one.equals(other)
+                        ? one
+                        : one.substring(0, Arrays.mismatch(one.toCharArray(), other.toCharArray())))
+                // Half of a character cannot be sent.
+                .map(start -> start.replaceFirst("[\\uD800-\\uDBFF]\\z", ""));
     }
 
     /** Those whose paths have been veiled are among them only if they exist again. */

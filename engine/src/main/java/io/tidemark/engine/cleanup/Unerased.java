@@ -162,7 +162,7 @@ public record Unerased(NodeContext node, TableState state) {
 
     /** Spares what the table needs: if somebody has deleted that, its old version is the way back. */
     public List<OldVersion> eraseOldVersions(long deletedByMillis) {
-        Predicate<String> needed = NamedObjects.test(state);
+        Predicate<String> needed = NamedObjects.test(state).or(new ReleasedFiles(node, state.paths()).awaited(state));
         return Stream.of(
                         state.paths().root(),
                         state.paths().incoming(),

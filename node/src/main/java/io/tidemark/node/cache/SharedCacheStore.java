@@ -17,6 +17,7 @@ import io.tidemark.store.cache.DiskCache;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.log.Smile;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
@@ -110,14 +111,15 @@ public final class SharedCacheStore extends ForwardingStore {
     }
 
     public Route erasureRoute() {
-        return HttpTransport.route(ERASURE_PATH, _ -> {
-            disk.eraseDeleted();
+        return HttpTransport.route(ERASURE_PATH, alsoFrom -> {
+            disk.erase(alsoFrom.length == 0 ? null : new String(alsoFrom, StandardCharsets.UTF_8));
             return new byte[0];
         });
     }
 
     @Override
-    public void eraseCachedIfDeleted() {
+    public void eraseCached(@Nullable String alsoFrom) {
+        byte[] message = Objects.requireNonNullElse(alsoFrom, "").getBytes(StandardCharsets.UTF_8);
         List<String> others =
                 directory.urls().stream().filter(url -> !peers.isSelf(url)).toList();
         CompletableFuture<?> asked = scheduler.start(() -> scheduler.map(
@@ -125,8 +127,8 @@ public final class SharedCacheStore extends ForwardingStore {
                 Math.max(1, others.size()),
                 url -> lifetime.attempt(
                         "Erasing in the cache of " + url,
-                        () -> transport.call(url, ERASURE_PATH, new byte[0], ERASURE_TIMEOUT))));
-        disk.eraseDeleted();
+                        () -> transport.call(url, ERASURE_PATH, message, ERASURE_TIMEOUT))));
+        disk.erase(alsoFrom);
         scheduler.await(asked);
     }
 

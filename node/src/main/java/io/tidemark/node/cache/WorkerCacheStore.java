@@ -7,6 +7,7 @@ import io.tidemark.store.cache.DiskCache;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A distant store behind a worker's own disk cache. Large lookups give a file to the same worker each time. */
 public final class WorkerCacheStore extends ForwardingStore {
@@ -18,8 +19,8 @@ public final class WorkerCacheStore extends ForwardingStore {
     }
 
     @Override
-    public void eraseCachedIfDeleted() {
-        disk.eraseDeleted();
+    public void eraseCached(@Nullable String alsoFrom) {
+        disk.erase(alsoFrom);
     }
 
     @Override

@@ -123,9 +123,13 @@ class SharedCacheStoreTest {
                                 storeReadsFor(member) == 0 && member.disk().usedBytes() == OBJECTS * bytes));
         distant.delete(List.of("tables/t/1", "tables/t/2"));
 
-        asker.store().eraseCachedIfDeleted();
+        asker.store().eraseCached(null);
 
         assertThat(members).allMatch(member -> member.disk().usedBytes() == (OBJECTS - 2) * bytes);
+
+        asker.store().eraseCached("tables/t/3");
+
+        assertThat(members).allMatch(member -> member.disk().usedBytes() == (OBJECTS - 2 - 11) * bytes);
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.tidemark.core.HeapAccount;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.backup.BackupProgress;
 import io.tidemark.engine.cluster.server.SourceView;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
@@ -34,7 +35,10 @@ import io.tidemark.simulation.source.ModelSources;
 import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.SimulatedProcess;
+import io.tidemark.store.BackupPlace;
+import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Index;
@@ -283,6 +287,35 @@ class UnrecordedSnapshotsTest {
             process.resume();
 
             assertThat(turns.user().await(late).instant()).isGreaterThanOrEqualTo(state().horizon());
+        });
+    }
+
+    @Test
+    void aBackupHasTheClaimsOfFormerNamesUntilTheyExpire() {
+        tell(() -> {
+            append("d");
+            append("e");
+            long named = read(reader, FRESH).instant();
+            append("f");
+            source.expireAllBut(2);
+            awaitFollower();
+            assertThat(SnapshotInstants.bearerOf(state(), named)).isNotNull();
+            ObjectStore place = new MemoryStore();
+            Runnable backUp = () -> turns.on(
+                    sequencer.context(),
+                    () -> sequencer
+                            .server()
+                            .backUp(BackupPlace.take(place, new BackupPlace.Owner("00", "era")), new BackupProgress()));
+            String claim = state().paths().claimOf(named);
+
+            backUp.run();
+            assertThat(place.get(claim)).isEqualTo(turns.objects().get(claim));
+
+            append("g");
+            awaitFollower();
+            expireAllButTheLatest();
+            backUp.run();
+            assertThat(place.stat(claim)).isEmpty();
         });
     }
 

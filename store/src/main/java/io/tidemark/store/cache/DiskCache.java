@@ -125,12 +125,12 @@ public final class DiskCache implements AutoCloseable {
         return found;
     }
 
-    /** Also erases the objects about which the store cannot tell. */
-    public void eraseDeleted() {
+    /** As {@link ObjectStore#eraseCached}. It also erases the objects about which the store cannot tell. */
+    public void erase(@Nullable String alsoFrom) {
         Map<String, List<BlockId>> byObject = blocks.asMap().keySet().stream()
                 .collect(Collectors.groupingBy(block -> block.extent().location()));
         scheduler.map(List.copyOf(byObject.entrySet()), PARALLEL_LOOKS, object -> {
-            if (!isStored(object.getKey())) {
+            if ((alsoFrom != null && object.getKey().startsWith(alsoFrom)) || !isStored(object.getKey())) {
                 blocks.invalidateAll(object.getValue());
             }
             return true;

@@ -175,8 +175,8 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
-    public void eraseCachedIfDeleted() {
-        inner.eraseCachedIfDeleted();
+    public void eraseCached(@Nullable String alsoFrom) {
+        inner.eraseCached(alsoFrom);
     }
 
     @Override

@@ -91,7 +91,7 @@ public record Snapshot(
     }
 
     /** The latest first. */
-    List<Long> formerNames() {
+    public List<Long> formerNames() {
         return formerName == 0
                 ? List.of()
                 : Stream.concat(
