@@ -1,6 +1,7 @@
 package io.tidemark.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.core.SystemScheduler;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -111,6 +113,22 @@ class S3ListingTest {
             assertListedWhole(bucket, keys.subList(files - 50, files), 7);
             try (ObjectStore store = bucket.open()) {
                 assertThat(store.list("", 1)).map(ObjectInfo::location).containsExactly(keys.get(files - 50));
+            }
+        }
+    }
+
+    /** SeaweedFS shows a character that XML cannot hold as the one that badly decoded text has. */
+    @Test
+    void aReplacementCharacterIsListedUnlessItStandsForAnother() {
+        List<String> keys = List.of("lake/M\uFFFDnchen/a", "lake/Rome/\uFFFD", "lake/Rome/a");
+        try (TestBucket bucket = bucketOn(Service.SEAWEED);
+                ObjectStore store = bucket.open()) {
+            bucket.put(keys);
+            assertListedWhole(bucket, keys, 1);
+
+            bucket.put(List.of("alone/M\u0001nchen/a", "lake/M\u0001nchen/b"));
+            for (String folder : List.of("alone/", "lake/")) {
+                assertThatThrownBy(() -> store.list(folder, 100)).hasMessageEndingWith("Rename it.");
             }
         }
     }

@@ -17,6 +17,7 @@ import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -69,10 +70,7 @@ final class FolderByFolder {
     /** Returns the name after which the folder goes on. */
     private Optional<String> takeEntries(String prefix, String after) {
         ListObjectsV2Response reply = listing.client()
-                .listObjectsV2(listing.request(prefix, keys)
-                        .delimiter("/")
-                        // It claims to encode the names of subfolders, and does not.
-                        .encodingType((EncodingType) null)
+                .listObjectsV2(entriesOf(prefix, keys)
                         .startAfter(after.isEmpty() ? null : prefix + after)
                         .build());
         NavigableMap<String, Optional<S3Object>> entries = new TreeMap<>(ORDER);
@@ -98,6 +96,11 @@ final class FolderByFolder {
         return next;
     }
 
+    private ListObjectsV2Request.Builder entriesOf(String prefix, int most) {
+        // It claims to encode the names of subfolders, and does not.
+        return listing.request(prefix, most).delimiter("/").encodingType((EncodingType) null);
+    }
+
     /** The entries that a page of versions has from the same start are among those that the store has just looked at. */
     private Optional<String> pastMarkers(String prefix, String after, String last) {
         ListObjectVersionsResponse reply = listing.client()
@@ -118,11 +121,32 @@ final class FolderByFolder {
                 .max(ORDER);
     }
 
-    private static String nameOf(String key, String prefix) {
-        if (key.indexOf(UNWRITABLE) >= 0) {
+    private String nameOf(String key, String prefix) {
+        String name =
+                key.substring(prefix.length(), Math.max(prefix.length(), key.length() - (key.endsWith("/") ? 1 : 0)));
+        if (name.indexOf(UNWRITABLE) >= 0 && !isSpelledSo(key, prefix, name)) {
             throw ErrorCode.INVALID.error(
                     "Cannot list " + key + ": its name has a character that the store cannot give. Rename it.");
         }
-        return key.substring(prefix.length(), Math.max(prefix.length(), key.length() - (key.endsWith("/") ? 1 : 0)));
+        return name;
+    }
+
+    /** Badly decoded text has that very character. The store then finds the entry by its name, and shows no other in the same way. */
+    private boolean isSpelledSo(String key, String prefix, String name) {
+        return Stream.of(name, name.substring(0, name.indexOf(UNWRITABLE)))
+                .allMatch(start -> timesShown(key, prefix + start) == 1);
+    }
+
+    private long timesShown(String key, String start) {
+        return listing
+                .client()
+                .listObjectsV2Paginator(
+                        entriesOf(start, S3Listing.KEYS_PER_REQUEST).build())
+                .stream()
+                .flatMap(reply -> Stream.concat(
+                        reply.commonPrefixes().stream().map(CommonPrefix::prefix),
+                        reply.contents().stream().map(S3Object::key)))
+                .filter(key::equals)
+                .count();
     }
 }
