@@ -75,16 +75,23 @@ class HiddenSourceTest {
                     "beside.parquet", 200);
             Map<String, Integer> got = new TreeMap<>();
             for (String path : expected.keySet()) {
-                HttpRequest request = HttpRequest.newBuilder(URI.create(node.url() + "/v1/files?place=" + copyTo(path)))
-                        .header("Authorization", "Bearer bo")
-                        .build();
-                got.put(
-                        path,
-                        http.send(request, HttpResponse.BodyHandlers.discarding())
-                                .statusCode());
+                got.put(path, statusOfNaming(copyTo(path), node, http));
             }
             assertThat(got).isEqualTo(expected);
+
+            Files.move(lake.resolve("db/t/metadata"), folder.resolve("dropped"));
+            assertThat(statusOfNaming(lake.resolve("beside.parquet"), node, http))
+                    .isEqualTo(200);
+            assertThat(statusOfNaming(lake.resolve("db/t/data/orphan.parquet"), node, http))
+                    .isEqualTo(403);
         }
+    }
+
+    private static int statusOfNaming(Path file, Node node, HttpClient http) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(node.url() + "/v1/files?place=" + file))
+                .header("Authorization", "Bearer bo")
+                .build();
+        return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
     }
 
     private Path copyTo(String path) throws IOException {

@@ -103,7 +103,7 @@ public final class StoreFileIO implements FileIO {
                 folder,
                 hinted(folder)
                         .or(() -> highestListed(folder))
-                        .orElseThrow(() -> ErrorCode.INVALID.error("Cannot find a table at " + path
+                        .orElseThrow(() -> ErrorCode.NOT_FOUND.error("Cannot find a table at " + path
                                 + ": it has no metadata/version-hint.text, and no numbered metadata file")));
     }
 
