@@ -49,6 +49,32 @@ class ExportedTablesTest {
     }
 
     @Test
+    void aKeyThatWasRemovedFromAnExportStaysRemoved() throws IOException {
+        exportAndEdit("unkeyed", "id", "\"identifier-field-ids\":\\[1]", "\"identifier-field-ids\":[]");
+        shell.ok("import unkeyed_back lake/unkeyed");
+
+        String shown = shell.ok("table show unkeyed_back --json").out();
+        assertThat(new ObjectMapper().readTree(shown).path("key")).isEmpty();
+    }
+
+    @Test
+    void aFloatingKeyThatWasRenamedInAnExportIsAskedFor() throws IOException {
+        exportAndEdit("renamed", "weight", "\"name\":\"weight\"", "\"name\":\"mass\"");
+
+        shell.fails(ExitCode.INVALID, "import renamed_back lake/renamed", "tidemark.key", "--key");
+        shell.ok("import renamed_back lake/renamed --key mass");
+    }
+
+    private static void exportAndEdit(String table, String key, String pattern, String replacement) throws IOException {
+        create(table, key);
+        shell.ok("export " + table + " lake/" + table);
+        Path metadata = folder.resolve("lake/" + table + "/metadata/v1.metadata.json");
+        String json = new ObjectMapper().readTree(metadata.toFile()).toString();
+        assertThat(json).containsPattern(pattern);
+        Files.writeString(metadata, json.replaceAll(pattern, replacement));
+    }
+
+    @Test
     void anExportsFolderIsRefusedOnceACatalogHasCommittedThere() throws IOException {
         create("registered", "id");
         shell.ok("export registered lake/registered");

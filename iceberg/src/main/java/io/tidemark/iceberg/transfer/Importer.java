@@ -25,8 +25,11 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.UploadName;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.format.vector.VectorPack;
+import io.tidemark.iceberg.metadata.Description;
+import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.KeyProperty;
 import io.tidemark.iceberg.metadata.ServedProperties;
@@ -168,12 +171,10 @@ public final class Importer {
         if (found.remove(ServedProperties.LATEST_BY) instanceof String latestBy) {
             requested.putIfAbsent(ServedProperties.LATEST_BY, latestBy);
         }
-        // Identifier fields have no order, and cannot be floating-point. If they were changed since an export, they
-        // win.
-        List<String> identifiers = foreign.schema().identifiers();
         if (found.remove(ServedProperties.KEY) instanceof String key
-                && (identifiers.isEmpty() || Set.copyOf(identifiers).equals(Set.copyOf(KeyProperty.namesIn(key))))) {
-            requested.putIfAbsent(ServedProperties.KEY, key);
+                && !requested.containsKey(ServedProperties.KEY)
+                && isStillTheKey(KeyProperty.namesIn(key), foreign.schema())) {
+            requested.put(ServedProperties.KEY, key);
         }
         TableHeader plain = TableHeaders.of(id, request.table(), foreign.schema(), foreign.lastColumnId(), requested);
         String pathColumns = PathColumns.adding("", foreign.files().stream().map(ForeignTable.File::binding));
@@ -209,6 +210,22 @@ public final class Importer {
                 vacancy,
                 distinct ? header.noting(HeaderNote.DISTINCT_KEYS, true) : header,
                 Stream.concat(Stream.of(commit), planning.stream()).toList());
+    }
+
+    /** Identifier fields have no order, and cannot be floating-point. If they were changed or removed since an export, that holds. */
+    private static boolean isStillTheKey(List<String> key, Description schema) {
+        if (!schema.identifiers().isEmpty()) {
+            return Set.copyOf(schema.identifiers()).equals(Set.copyOf(key));
+        }
+        List<Column> columns = schema.columns().stream()
+                .filter(column -> key.contains(column.name()))
+                .toList();
+        if (columns.size() < Set.copyOf(key).size()) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot tell the table's key: its property " + ServedProperties.KEY + " is " + KeyProperty.of(key)
+                            + ", and it no longer has such columns. Give --key, or remove that property.");
+        }
+        return columns.stream().anyMatch(IcebergSchemas::floating);
     }
 
     /** False if they are not checked. Iceberg does not enforce its identifier fields, so a table that breaks them is taken too. */
