@@ -20,7 +20,7 @@ The upgrades had `--level-delay-seconds 25`. Named instants also held through a 
 
 ## What it found
 
-- **A restored backup had expired a retained instant.** A read had named it just before all nodes were killed, so it was a former name, and the backup lacked its claim. Release 0.6.0 gives its rows. The fix is among those of backups.
+- **A restored backup had expired a retained instant.** A read had named it just before all nodes were killed, so it was a former name, and the backup lacked its claim. Release 0.6.0 gives its rows. [It is fixed](../bugs/a-backup-forgot-the-instant-of-a-read.md) in e206da06c, and the same run now gives them.
 - [Level 6 shows half of a transaction](../bugs/level-6-shows-half-of-a-transaction.md), which stays open.
 - **On a really full folder store,** reads by instant, by snapshot and with a lag were right and quick. Once the source had committed, one fresh read took 4.6 s. After the store was filled again, fresh reads got `unavailable` after 10 s, with an error that blames the catalog. Reads by time failed too, even for a time that had been read before. All came back with room. This is not mended.
 - Seeds 601 and 603 failed on a plan's rows before 3515a6a2e. Seeds 600 to 640 pass since.
