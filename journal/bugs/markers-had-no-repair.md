@@ -11,6 +11,6 @@ Two testers lost the objects by which commits are judged. Each was made with a t
 
 I first meant to have `CrowdedTwins` move markers, as it moves vectors. Its record names a run only by its instant, and a merge puts its output at its last input's instant. A move that lost that race would have replaced the merged run with a copy of one input. So the one job that merges markers also moves them.
 
-Giving up markers, or request ids that have markers before them, needs feature level 7, and is refused below it. Until the move, which takes about a second, a large delete's markers have both copies in one upload store, as its keys do. Two copies that were written to one data store while the others were away are not moved apart.
+Giving up markers, or request ids that have markers before them, needs feature level 7, and is refused below it. Until the move, which takes about a second, a large delete's markers have both copies in one upload store, as its keys do. Two copies of markers that share a data store [are moved apart](both-copies-of-merged-markers-shared-a-store.md), but not those of request ids.
 
 **Test.** `LostMarkersTest` has one case for each row.

@@ -89,6 +89,27 @@ class LostMarkersTest {
         assertThat(site.ids("scan t --columns id")).isEmpty();
     }
 
+    @Test
+    void copiesThatShareAStoreAreMovedApart() throws IOException {
+        Path data = folder.resolve("data");
+        site = new Site(folder, store(), "--set=receipts_per_run=64", "--data-store=" + data);
+        site.shell.ok("table create t id:long at:long --key id --latest-by at");
+        Path away = Files.move(data, folder.resolve("away"));
+        IntStream.range(0, 3).forEach(id -> site.shell.ok("delete t - --format csv", "id,at\n" + id + ",20\n"));
+        Site.eventually()
+                .until(() -> Site.objects(store(), ".markers.twin").stream()
+                        .anyMatch(twin -> Files.exists(Path.of(twin.toString().replace(".twin", "")))));
+
+        Files.move(away, data);
+
+        Site.eventually().until(() -> {
+            write(1, 15);
+            return !Site.objects(data, ".markers").isEmpty()
+                    || !Site.objects(data, ".markers.twin").isEmpty();
+        });
+        assertThat(site.ids("scan t --columns id")).isEmpty();
+    }
+
     private void start(String... options) throws IOException {
         site = new Site(
                 folder,

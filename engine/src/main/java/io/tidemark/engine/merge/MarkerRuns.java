@@ -5,6 +5,8 @@ import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.SortedStreams;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Output;
+import io.tidemark.store.Twins;
+import io.tidemark.store.health.StoreHealth;
 import io.tidemark.timeline.change.MarkersMerged;
 import io.tidemark.timeline.state.Marker;
 import io.tidemark.timeline.state.MarkerRun;
@@ -76,8 +78,11 @@ public record MarkerRuns(Term term) {
                         .map(run -> StoredMarkers.all(term.node(), run))
                         .toList();
                 long timeMillis = runs.values().iterator().next().timeMillis();
-                MarkerRun merged =
-                        StoredMarkers.write(term.node(), nameIn(job.output()), greatestOfEachKey(inputs), timeMillis);
+                // No commit waits for this, so a slow store is better than one store for both copies.
+                String name = job.output()
+                        .nameApart(term.node(), StoredMarkers.EXTENSION)
+                        .orElseGet(() -> nameIn(job.output()));
+                MarkerRun merged = StoredMarkers.write(term.node(), name, greatestOfEachKey(inputs), timeMillis);
                 job.await(job.record(new MarkersMerged(job.pin(), List.copyOf(runs.keySet()), merged)));
             }
         }
@@ -85,12 +90,14 @@ public record MarkerRuns(Term term) {
 
     /** By instant. Empty if no merge is due. */
     private Map<Long, MarkerRun> toMerge(TableState state) {
-        // A commit's own run lies among the uploads, which may all be in one store.
-        if (term.node().store().health().hasFurtherStores()) {
+        // A commit's own run lies among the uploads, which may all be in one store. Another may have had no choice.
+        StoreHealth stores = term.node().store().health();
+        if (stores.hasFurtherStores()) {
             for (Map.Entry<Long, MarkerRun> entry :
                     state.tail().ranks().markers().entrySet()) {
                 if (entry.getValue().location() instanceof String location
-                        && location.startsWith(state.paths().uploads())) {
+                        && (location.startsWith(state.paths().uploads())
+                                || stores.crowdsWithoutNeed(location, Twins.of(location)))) {
                     return Map.ofEntries(entry);
                 }
             }
