@@ -10,11 +10,13 @@ import io.tidemark.client.Read;
 import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.interop.source.RestCatalogServer;
+import io.tidemark.interop.source.SourceFiles;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +25,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -403,6 +413,55 @@ class SqlIndexesTest {
                         .rows())
                 .map(row -> String.join(":", row))
                 .containsExactly("1:2", "2:6", "3:7", "4:2", "5:5");
+    }
+
+    @Test
+    void aFileThatFalseBoundsHidIsRewrittenWithoutItsDeletedRows() throws IOException {
+        String table = "prod.db.rewritten";
+        spark.sql("CREATE TABLE " + table + " USING iceberg AS SELECT id, concat('X', id) depot"
+                + " FROM range(100, 20000, 1, 1)");
+        Path added = FalseBounds.write(folder.resolve("lake/rewritten/a.parquet"));
+        spark.sql("CALL prod.system.add_files('db.rewritten', '`parquet`.`file://" + added.getParent() + "`')");
+        deleteByEquality("rewritten", 1);
+        spark.sql("REFRESH TABLE " + table);
+        spark.sql("CREATE INDEX depot ON " + table + " (depot)");
+        client.table("db.rewritten").index("depot").awaitReady();
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> !spark.sql("SELECT id FROM " + table + " WHERE depot = 'YRK'")
+                        .rows()
+                        .isEmpty());
+
+        spark.sql("UPDATE " + table + " SET id = 4 WHERE depot = 'YRK' AND id > 2");
+
+        assertThat(spark.sql("SELECT id FROM " + table + " WHERE id < 100 ORDER BY id")
+                        .rows())
+                .containsExactly(List.of("2"), List.of("4"));
+    }
+
+    /** The delete file has bounds, by which a scan for other ids may skip it. */
+    private static void deleteByEquality(String table, long id) throws IOException {
+        try (RESTCatalog writers = new RESTCatalog()) {
+            writers.setConf(new Configuration());
+            writers.initialize("lake", Map.of("uri", catalog.uri(), "rest-metrics-reporting-enabled", "false"));
+            var source = writers.loadTable(TableIdentifier.of("db", table));
+            SourceFiles files = new SourceFiles(source);
+            List<Object[]> keys = List.<Object[]>of(new Object[] {id});
+            DeleteFile written = files.equalityDeletes(
+                    source.currentSnapshot()
+                            .addedDataFiles(source.io())
+                            .iterator()
+                            .next(),
+                    List.of("id"),
+                    keys);
+            Map<Integer, ByteBuffer> bounds = Map.of(1, Conversions.toByteBuffer(Types.LongType.get(), id));
+            source.newRowDelta()
+                    .addDeletes(FileMetadata.deleteFileBuilder(source.spec())
+                            .copy(written)
+                            .ofEqualityDeletes(1)
+                            .withMetrics(new Metrics(1L, null, Map.of(1, 1L), Map.of(1, 0L), null, bounds, bounds))
+                            .build())
+                    .commit();
+        }
     }
 
     @Test

@@ -133,6 +133,10 @@ final class DoubtedBounds {
         method(group, "caseSensitive", boolean.class).invoke(caseSensitive);
         method(group, "filterData", Expression.class).invoke(believed);
         method(group, "ignoreDeleted").invoke();
+        if (readsWholeFiles) {
+            // Otherwise it leaves out the deletes of rows that do not match, and a rewrite would bring those back.
+            method(group, "ignoreResiduals").invoke();
+        }
         return method(group, "planFiles").invoke();
     }
 
