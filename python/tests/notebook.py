@@ -60,6 +60,7 @@ AWKWARD_VALUES = [
     ("uuid", UUID(int=1), UUID(int=2), UUID(int=2)),
     ("list<string>", ["a"], "bc", REFUSED),
     ("list<long>", [1], np.array([2, 3]), [2, 3]),
+    ("list<long>", [1], {"a": 2, "b": 3}.values(), [2, 3]),
     ("list<timestamptz>", [NOON_UTC], [NOON], REFUSED),
     ("map<string,uuid>", [("a", None)], {"b": UUID(int=2)}, [("b", UUID(int=2))]),
     ("map<string,long>", {}, {None: 1}, REFUSED),
@@ -184,6 +185,12 @@ class NotebookTest(unittest.TestCase):
                 table = self.written(f"zones{number}{depth}", {"v": [nest(time)]})
                 for library in pd.DataFrame, pl.DataFrame, pa.table:
                     self.assertRaisesRegex(TidemarkError, "zone", table.write, library({"v": [nest(other)]}))
+
+    def test_a_column_with_no_times_needs_no_zone(self):
+        table = self.written("no_times", {"id": [1], "at": [NOON_UTC]}, key="id")
+        table.write(pd.DataFrame({"id": [1, 2], "at": pd.NaT}))
+        self.assertRaisesRegex(TidemarkError, "zone", table.write, pd.DataFrame({"id": [1, 2], "at": [pd.NaT, NOON]}))
+        self.assertEqual(table.scan().read().rows, [{"id": 1, "at": None}, {"id": 2, "at": None}])
 
     def test_what_is_no_column_is_refused(self):
         table = self.written("shapes", {"id": ["2", "4", "42"], "n": [0, 1, 2]}, key="id")

@@ -61,9 +61,10 @@ def _rows_for(table: TableInfo, frame: object) -> pa.Table:
     else:
         arrays = [_converted(name, values, targets.get(name.lower())) for name, values in columns]
         rows = pa.Table.from_arrays(arrays, [name for name, _ in columns])
-    for field in rows.schema:
-        if target := targets.get(field.name.lower()):
-            target.check(field.type)
+    for name, values in zip(rows.column_names, rows.columns):
+        # pandas gives a column of nothing but NaT a type with no zone.
+        if (target := targets.get(name.lower())) and values.null_count < len(values):
+            target.check(values.type)
     return rows
 
 

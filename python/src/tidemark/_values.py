@@ -3,7 +3,7 @@
 import itertools
 import math
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set, ValuesView
 from dataclasses import dataclass, replace
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
@@ -172,7 +172,7 @@ class Target:
     def _members(self, value: Any) -> Sequence[Any]:
         if isinstance(value, Mapping) and pa.types.is_map(self.kind):
             return list(value.items())
-        if isinstance(value, list | tuple | set | frozenset | range) or getattr(value, "ndim", 0) > 0:
+        if isinstance(value, list | tuple | Set | ValuesView | range) or getattr(value, "ndim", 0) > 0:
             return list(value)
         raise self._misfit(value)
 
