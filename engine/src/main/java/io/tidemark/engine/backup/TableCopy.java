@@ -296,6 +296,12 @@ final class TableCopy {
         }
         for (NamedObject object : absent) {
             DamagedObjectException damage = damaged.get(object.location());
+            // A listing may lack an object that is being written again, as a repair does with a twin.
+            if (object.locations()
+                    .anyMatch(copy -> !damaged.containsKey(copy)
+                            && copier.cluster.stat(copy).isPresent())) {
+                return false;
+            }
             if (object.isIrreplaceableIn(head.state())) {
                 throw new DamagedObjectException(
                         copier.cluster.uriOf(object.location()),
