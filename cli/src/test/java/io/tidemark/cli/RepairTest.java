@@ -334,7 +334,13 @@ class RepairTest {
 
     /** The positions in the one delete file of a plan, which is read as a table of this name. */
     private List<Long> plannedDeletes(String name) throws Exception {
-        JsonNode deletes = new ObjectMapper().readTree(plan().body()).path("delete-files");
+        // A plan also lists an empty one, which stops an older handle.
+        List<JsonNode> deletes = new ObjectMapper()
+                .readTree(plan().body())
+                .path("delete-files")
+                .valueStream()
+                .filter(file -> file.path("record-count").asLong() > 0)
+                .toList();
         assertThat(deletes).hasSize(1);
         Path planned =
                 Path.of(URI.create(deletes.get(0).path("file-path").asText()).getPath());
