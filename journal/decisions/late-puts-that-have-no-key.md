@@ -25,7 +25,7 @@ Two servers may write one checkpoint, so nothing is random: its key is a hash of
 Encrypted pages have names of their own. Otherwise a slow writer of the last plain checkpoint could count on a page that it cannot read. Backups stay plain, and need no key.
 
 It costs a checkpoint three more requests in turn, off the lock, and on S3 the looks for the bucket's claim. A trim makes one more listing and one more put, and leaves one more stub. A cold load takes one more round trip. The first checkpoint at level 7 writes all pages again.
-The loss of the keys is that of the checkpoint, as for any of its parts.
+The loss of the keys is that of the checkpoint, so they later got [a twin](../bugs/a-checkpoints-keys-had-one-copy.md).
 
 ## Puts from before level 7
 

@@ -358,7 +358,7 @@ class TermsTest {
 
     /** Its writer is held before one of its puts, until a successor has trimmed the log. */
     @ParameterizedTest
-    @ValueSource(strings = {"keys/", "checkpoints/"})
+    @ValueSource(strings = {"keys/", "keys/.*twin", "checkpoints/"})
     void aCheckpointThatLandsAfterATrimCannotBeRead(String held) {
         tell(first -> {
             first.record("erased");
@@ -375,17 +375,22 @@ class TermsTest {
                         log.checkpoints().read(cut.slot(), TableState.UNBORN, scheduler);
                     })
                     .hasMessageMatching(".*(/keys/.*missing|there is a later checkpoint).*");
-            assertThat(names(".*/checkpoints/.*")).hasSize(held.equals("keys/") ? 1 : 2);
+            assertThat(names(".*/checkpoints/.*")).hasSize(held.startsWith("keys/") ? 1 : 2);
             assertThat(new Server().read()).containsOnly("erased");
         });
     }
 
-    @Test
-    void anyOneObjectMayBeLostOrRotten() {
+    @ParameterizedTest
+    @ValueSource(strings = {"terms", "keys"})
+    void anyOneObjectMayBeLostOrRotten(String folder) {
         tell(first -> {
             first.record("a");
+            if (folder.equals("keys")) {
+                first.trim();
+            }
             new Server().lead().record("b");
-            for (String name : names("log/t/terms/.*")) {
+            assertThat(names("log/t/" + folder + "/.*")).isNotEmpty();
+            for (String name : names("log/t/" + folder + "/.*")) {
                 byte[] bytes = objects.get(name);
                 objects.delete(List.of(name));
                 assertThat(new Server().read()).as(name).containsOnly("a", "b");

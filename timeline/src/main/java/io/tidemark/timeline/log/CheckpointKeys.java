@@ -17,14 +17,16 @@ import java.util.stream.Collectors;
 
 /**
  * The keys of one log's checkpoints, from level 7 on. A trim overwrites them, so a checkpoint or a page that lands after a purge
- * brings no erased value back. They are made from the head, so all its writers agree.
+ * brings no erased value back. They are made from the head, so all its writers agree. Each is stored twice, since its checkpoint
+ * may be all that is left of the log.
  *
- * <pre>keys/~N = envelope("TMKY", 1, lines of NAME " " hex(key:32)), for "checkpoint" and for each page of files</pre>
+ * <pre>keys/~N, keys/~N.twin = envelope("TMKY", 1, lines of NAME " " hex(key:32)), for "checkpoint" and for each page of files</pre>
  */
 record CheckpointKeys(ObjectStore store, String folder) {
     static final String OWN = "checkpoint";
 
     private static final int LEVEL = 7;
+    private static final String TWIN = ".twin";
     private static final int NAMES_PER_LISTING = 16;
     private static final Envelope KEYS = new Envelope("TMKY", 1);
     private static final Pattern LINE = Pattern.compile("(\\S+) ([0-9a-f]{64})");
@@ -34,7 +36,7 @@ record CheckpointKeys(ObjectStore store, String folder) {
     }
 
     /**
-     * Returns the checkpoint's own key. Either a later checkpoint's trim sees this object, or its writer sees that checkpoint.
+     * Returns the checkpoint's own key. Either a later checkpoint's trim sees both copies, or its writer sees that checkpoint.
      *
      * @param requireNewest throws if there is a later checkpoint
      */
@@ -46,7 +48,13 @@ record CheckpointKeys(ObjectStore store, String folder) {
                 .map(key -> key.getKey() + " " + key.getValue() + "\n")
                 .collect(Collectors.joining())
                 .getBytes(StandardCharsets.UTF_8));
-        String location = locationOf(head.slot());
+        putWhole(locationOf(head.slot()), bytes, requireNewest);
+        putWhole(locationOf(head.slot()) + TWIN, bytes, requireNewest);
+        requireNewest.run();
+        return own;
+    }
+
+    private void putWhole(String location, byte[] bytes, Runnable requireNewest) {
         store.putIfAbsent(location, bytes);
         if (!holds(location, bytes)) {
             // Unless a trim has destroyed it, it is damaged, or of a history that a restore has undone.
@@ -57,13 +65,18 @@ record CheckpointKeys(ObjectStore store, String folder) {
                         "Cannot write a checkpoint: " + location + " reads back with other bytes");
             }
         }
-        requireNewest.run();
-        return own;
     }
 
     /** By name. One that has been destroyed is missing. */
     Map<String, String> read(long slot) {
-        String location = locationOf(slot);
+        try {
+            return readCopy(locationOf(slot));
+        } catch (DamagedObjectException flaw) {
+            return readCopy(locationOf(slot) + TWIN);
+        }
+    }
+
+    private Map<String, String> readCopy(String location) {
         Map<String, String> keys = new TreeMap<>();
         LINE.matcher(StandardCharsets.UTF_8.decode(KEYS.open(store.get(location), location)))
                 .results()
@@ -82,13 +95,17 @@ record CheckpointKeys(ObjectStore store, String folder) {
     /** The locations of those that have not been destroyed, newest first. */
     List<String> before(long slot) {
         List<String> found = new ArrayList<>();
-        for (String after = locationOf(slot); ; after = found.getLast()) {
+        for (String after = locationOf(slot) + TWIN; ; after = found.getLast()) {
             List<ObjectInfo> page = store.listAfter(folder, after, NAMES_PER_LISTING);
             page.stream().filter(CheckpointKeys::hasKeys).forEach(key -> found.add(key.location()));
             if (page.size() < NAMES_PER_LISTING || !hasKeys(page.getLast())) {
                 return found;
             }
         }
+    }
+
+    boolean isBefore(long slot, String location) {
+        return location.startsWith(folder) && LogNames.countedDown(location.replace(TWIN, "")) < slot;
     }
 
     private static boolean hasKeys(ObjectInfo found) {

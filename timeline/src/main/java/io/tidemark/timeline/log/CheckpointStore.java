@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * <pre>
  * log/TABLE/checkpoints/~N            the head after slot N
  * log/TABLE/checkpoints/part-NAME-~N  a part of it, if it is large
- * log/TABLE/keys/~N                   its {@linkplain CheckpointKeys keys}
+ * log/TABLE/keys/~N                   its {@linkplain CheckpointKeys keys}, which have a twin
  * log/TABLE/pages/NAME                a page that checkpoints share
  * </pre>
  */
@@ -146,7 +146,7 @@ public final class CheckpointStore {
     }
 
     boolean isBefore(long slot, String location) {
-        return (location.startsWith(checkpoints) || location.startsWith(keys.folder())) && slotOf(location) < slot;
+        return location.startsWith(checkpoints) ? slotOf(location) < slot : keys.isBefore(slot, location);
     }
 
     /** Whether an earlier checkpoint could be read, if it is there or still on its way. */

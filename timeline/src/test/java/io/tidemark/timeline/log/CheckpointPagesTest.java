@@ -144,8 +144,8 @@ class CheckpointPagesTest {
         write(log, 2, later);
 
         assertThat(requests)
-                .as("a put and a look for the keys, and a listing, more")
-                .hasValue(10);
+                .as("a put and a look for each copy of the keys, and a listing, more")
+                .hasValue(12);
         assertSame(read(1), raised);
         log.trimThrough(2);
         assertSame(read(2), later);
@@ -157,6 +157,7 @@ class CheckpointPagesTest {
         return objects.list("log/t/keys/", 9).stream()
                 .map(found -> new Envelope("TMKY", 1).open(objects.get(found.location()), found.location()))
                 .flatMap(body -> StandardCharsets.UTF_8.decode(body).toString().lines())
+                .distinct()
                 .toList();
     }
 
