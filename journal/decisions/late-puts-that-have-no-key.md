@@ -39,4 +39,4 @@ The time of the rise is that of a note in the store. A store that takes old requ
 Our first version gave that one request a signer of its own. The SDK kept it for all later requests of the client, which `S3StoreTest` showed, since it reads once more afterwards.
 
 **What is left.** A store checks a signature when a request's head arrives, so a body can follow later, and a frozen node can sign afterwards. We found no way to stop those puts. Nothing lists a single put that is under way.
-A stub at its name would stop a conditional one, but a trim of an earlier release deletes stubs, drafts have random names, and the names of parts and pages depend on their bytes. So that case stays an assumption, for tables that were made below level 7. Each purge and each rest sweeps those names again.
+A stub at its name would stop a conditional one, but a trim of an earlier release deletes stubs, drafts have random names, and the names of parts and pages depend on their bytes. So the stalled body stays an assumption, for tables that were made below level 7, and the frozen node is [an open bug](../bugs/a-frozen-nodes-checkpoint-lands-after-a-purge.md). Each purge and each rest sweeps those names again.
