@@ -1,15 +1,15 @@
-# Accepting missing files reaches every folder
+# Accepting missing files reached every folder
 
-This is open (`operator/99`). A tester deleted one partition's original on purpose, and imported that partition with `--accept-missing`. An original of another partition had been renamed, and the next import of that one doubled its rows. Release 0.6.0 refused it.
+A tester deleted one partition's original on purpose, and renamed another's. An import of the first with `--accept-missing` accepted both, so the next import of the second gave its rows twice (`operator/99`). Release 0.6.0 refused that.
 
-**Cause.** Since [every folder's originals stop an import](an-import-passed-over-an-original-it-could-not-see.md), the option accepts them all, and `place` no longer narrows anything. The command prints only their number.
+**Cause.** [The fix that made all folders count](an-import-passed-over-an-original-it-could-not-see.md) widened the acceptance along with the refusal, since one method gave both lists.
 
-**Options, none of which was built.**
-
-| Option | Trouble |
+| Option | Verdict |
 | --- | --- |
-| Accept only below the named place | A folder that is gone, or no longer allowed, cannot be imported, so its originals would stop imports for good. |
 | Accept the place's own if it has any, and otherwise all | A script that always gives the option still accepts everything. |
-| Let the option take the folders to accept | It is exact, and changes the command, the Java client and the route's check of the place. |
+| Let the option take the folders to accept | It is exact, and changes the command and the clients. |
+| **Accept only below the named place, as before** | Chosen. A folder that is gone can still be named, though its import then fails. One that is no longer allowed cannot, so its files go with any acceptance. |
 
-The last looks right. Until then the manual, the command's help and the Java client say that the option holds for every folder, which is no fix.
+The error says to name the folder that had the files. A path that a purge has erased may have been in any partition, so each of those can accept it.
+
+**Test.** `MissingOriginalsTest.onlyThoseOfItsOwnFolder…`, and the script.

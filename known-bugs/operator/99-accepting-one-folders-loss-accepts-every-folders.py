@@ -3,6 +3,7 @@
 The first partition is imported with `--accept-missing`, which accepts the renamed file too. An import of the second then adds
 its rows again, where release 0.6.0 refused it. In the control the file is renamed after the acceptance.
 """
+# Fixed.
 
 from rig import CONTROL, Site, attempt, run
 

@@ -254,10 +254,10 @@ public final class TidemarkClient implements AutoCloseable {
     }
 
     /**
-     * Tells a table, for good, that the files which it took, no longer reads and cannot find now are gone on purpose, in any folder.
+     * Tells a table, for good, that the files of a folder which it took, no longer reads and cannot find now are gone on purpose.
      * Until then it imports no new file, since that might hold their rows again. Returns how many they were.
      *
-     * @param placeUri the place to be imported, which does not narrow what is accepted
+     * @param placeUri a folder, or a file for just its own folder
      */
     public int acceptMissingFiles(String placeUri, String table) {
         String path = "/v1/tables/" + Call.escape(table) + "/missing-files";

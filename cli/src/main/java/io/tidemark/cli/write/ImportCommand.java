@@ -58,7 +58,7 @@ public final class ImportCommand extends CommittingCommand {
     @Option(
             names = "--accept-missing",
             description =
-                    "Say for good that the originals which are missing now, in any folder, and which the table no longer reads, are gone on purpose.")
+                    "Say for good that the originals which are missing there now, and which the table no longer reads, are gone on purpose.")
     private boolean acceptMissing;
 
     @Mixin

@@ -4,6 +4,8 @@ import io.tidemark.core.CacheKey;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.cleanup.ReleasedFiles.Released;
 import io.tidemark.engine.cleanup.ReleasedFiles.Stored;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.Locations;
 import io.tidemark.store.OwnObject;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
@@ -95,11 +97,30 @@ public final class MissingOriginals {
                 .flatMap(marks -> marks);
     }
 
+    /**
+     * Those of {@link #all} that may have lain in a place, which is a folder or a file beside them. An owner who speaks for one
+     * folder says nothing of another, unless that can no longer be named.
+     */
+    public Stream<String> allAt(String place, ImportPolicy policy) {
+        boolean isFile = !place.endsWith("/") && node.store().stat(place).isPresent();
+        Folders folders = isFile ? Folders.holding(List.of(place)) : Folders.withAllBelow(Locations.asFolder(place));
+        return all(Set.of())
+                .filter(name -> isSignOfLoss(name)
+                        || !policy.allows(name)
+                        || folders.has(Folders.of(name))
+                        || (new Released(name, 0, 0).veiled()
+                                && folders.common().startsWith(Folders.of(name))));
+    }
+
+    private boolean isSignOfLoss(String name) {
+        return name.startsWith(table.paths().released()) || name.startsWith(ReleasedFiles.witnessFolder(table.paths()));
+    }
+
     public String describe(String name) {
         if (name.endsWith(ReleasedFiles.INCOMPLETE)) {
             return "some that an earlier release has forgotten";
         }
-        if (name.startsWith(table.paths().released()) || name.startsWith(ReleasedFiles.witnessFolder(table.paths()))) {
+        if (isSignOfLoss(name)) {
             return "perhaps some whose list in " + table.paths().released() + " is lost or damaged";
         }
         return new Released(name, 0, 0).veiled() ? "one below " + Folders.of(name) + " whose path is erased" : name;

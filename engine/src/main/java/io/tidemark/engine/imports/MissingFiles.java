@@ -50,16 +50,17 @@ public record MissingFiles(Storage node, Server server, TableState table) {
         List<String> missing =
                 originals.all(listed).distinct().limit(MOST_NAMED_FILES + 1).toList();
         if (!missing.isEmpty()) {
-            throw ErrorCode.INVALID.error("Cannot import from " + place + ": table '" + table.name()
-                    + "' once took files that are now missing, so a new file may hold their rows again: "
-                    + missing.stream()
-                            .limit(MOST_NAMED_FILES)
-                            .map(originals::describe)
-                            .distinct()
-                            .collect(Collectors.joining(", "))
-                    + (missing.size() > MOST_NAMED_FILES ? " and more" : "")
-                    + ". Give a renamed file its name back, and delete an overwritten file's rows from the table."
-                    + " Then, or if they were deleted on purpose, run `tidemark import` once with --accept-missing.");
+            throw ErrorCode.INVALID.error(
+                    "Cannot import from " + place + ": table '" + table.name()
+                            + "' once took files that are now missing, so a new file may hold their rows again: "
+                            + missing.stream()
+                                    .limit(MOST_NAMED_FILES)
+                                    .map(originals::describe)
+                                    .distinct()
+                                    .collect(Collectors.joining(", "))
+                            + (missing.size() > MOST_NAMED_FILES ? " and more" : "")
+                            + ". Give a renamed file its name back, and delete an overwritten file's rows from the table."
+                            + " Then, or if they were deleted on purpose, run `tidemark import` once with --accept-missing for the folder that had them.");
         }
     }
 

@@ -12,6 +12,7 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schemas;
+import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.CountingStore;
@@ -24,6 +25,7 @@ import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,6 +58,17 @@ class MissingOriginalsTest {
         released.lists().forEach(released::veilAbsent);
 
         assertThat(missing()).hasSize(3).noneMatch(name -> name.contains("day="));
+    }
+
+    @Test
+    void onlyThoseOfItsOwnFolderOrOfNoAllowedPlaceAreOfferedForAcceptance() {
+        ImportPolicy policy = new ImportPolicy(List.of(URI.create("s3://lake/")), List.of());
+        released.addFound(List.of(fileOf(1), fileOf(2), "s3://lake/other/day=1/a", "s3://former/a"));
+
+        assertThat(new MissingOriginals(node, table).allAt(LAKE + "day=1", policy))
+                .containsExactly(fileOf(1), "s3://former/a");
+        assertThat(new MissingOriginals(node, table).allAt(LAKE, policy))
+                .containsExactly(fileOf(1), fileOf(2), "s3://former/a");
     }
 
     @ParameterizedTest

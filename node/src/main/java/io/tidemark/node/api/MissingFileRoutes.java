@@ -12,7 +12,6 @@ import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Lets a table's owner say that imported files which it no longer reads are gone on purpose. */
 record MissingFileRoutes(Storage node, Server server, FileAccess access) {
@@ -28,10 +27,13 @@ record MissingFileRoutes(Storage node, Server server, FileAccess access) {
 
     private Object list(Exchange exchange) {
         TableState table = table(exchange);
-        var _ = access.of(exchange.visit().caller()).check(exchange.requiredQuery("place"));
+        String place = access.of(exchange.visit().caller()).check(exchange.requiredQuery("place"));
         return Map.of(
                 "files",
-                new MissingOriginals(node, table).all(Set.of()).distinct().toList());
+                new MissingOriginals(node, table)
+                        .allAt(place, access.allowed())
+                        .distinct()
+                        .toList());
     }
 
     private Object accept(Exchange exchange) {

@@ -642,7 +642,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:
       operationId: listMissingFiles
-      summary: List the imported files, of any folder, that the table no longer reads, and whose absence stops imports
+      summary: List the imported files of a folder that the table no longer reads, and whose absence stops imports
       parameters:
         - {name: place, in: query, required: true, schema: {type: string}}
       responses:
