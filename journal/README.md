@@ -1,6 +1,7 @@
 # The journal
 
 `decisions/` has one entry for each design decision, with the options that lost and their numbers. `bugs/` has the bugs, how they were found and what was wrong. `models/` has [models of protocols](decisions/the-next-log.md). `runs/` has the output of benchmarks, such as [what the fixes for lost data cost](runs/what-the-fixes-for-lost-data-cost.md), [those for crashes](runs/what-the-fixes-for-crashes-cost.md), [what drafts of slots cost](runs/what-drafts-of-slots-cost.md), [what the whole round cost](runs/what-the-round-of-fixes-cost.md), [what the refusals cost](runs/what-the-refusals-cost.md), [faults after them](runs/faults-after-the-refusals.md), [attempts to break them](runs/trying-to-break-the-refusals.md), [commit p99 in six set-ups](runs/commit-p99-in-six-set-ups.md) and [the closing check of 0.6.0](runs/the-closing-check-of-0.6.md).
+After 0.6.0 come [what its fixes cost](runs/what-the-fixes-of-0.6-cost.md), and the attempts to break them, in `runs/breaking-*`.
 An entry tells of its own time, and [the manual](../README.md#documentation) of today. A tester is a model that checked the product from outside, and had not written the code. The subjects below are model-labelled.
 
 - [Building an index](#building-an-index)
@@ -77,6 +78,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [`verify` of a large table missed duplicates among upserted rows](bugs/verify-missed-duplicates-among-upserts.md)
 - [`verify` read one prefix at a time, and the store's 503 set workers aside](bugs/verify-read-one-prefix-at-a-time.md)
 - [`verify` called an index exact from its cache](bugs/verify-trusted-its-cache.md)
+- [A plan of several indexes was half-applied](bugs/a-plan-of-several-indexes-was-half-applied.md)
 
 ## Commits and the log
 
@@ -97,6 +99,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The way to a commit](decisions/the-way-to-a-commit.md)
 - [The timeline lives on the object store](decisions/timeline-on-the-object-store.md)
 - [What can destroy or undo says what its sender saw](decisions/what-can-destroy-says-what-it-saw.md)
+- [No name is written twice](decisions/no-name-is-written-twice.md)
 
 **Bugs**
 
@@ -150,6 +153,8 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Request ids merged, or were ignored](bugs/request-ids-merged-or-were-ignored.md)
 - [The log took what it could not read](bugs/the-log-took-what-it-could-not-read.md)
 - [The runbook deleted a lost slot's copy](bugs/the-runbook-deleted-a-lost-slots-copy.md)
+- [A checkpoint's keys had one copy](bugs/a-checkpoints-keys-had-one-copy.md)
+- [A kept slot had one name](bugs/a-kept-slot-had-one-name.md)
 
 ## Keys, settling and compaction
 
@@ -180,6 +185,13 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Compaction could add debt](bugs/compaction-added-debt.md)
 - [Duplicate keys were counted before earlier writes were settled](bugs/duplicates-were-counted-before-settling.md)
 - [The Java client dropped a table's `latest_by`](bugs/the-java-client-dropped-latest-by.md)
+- [A row that came back lost to an older one](bugs/a-revived-row-lost-to-an-older-one.md)
+- [A waiting update blamed the sequencer](bugs/a-waiting-update-blamed-the-sequencer.md)
+- [An index that was made again let older rows win](bugs/an-index-made-again-let-older-rows-win.md)
+- [An update carried a row past a deletion](bugs/an-update-carried-a-row-past-a-deletion.md)
+- [An upsert's own delete counted as ignored](bugs/an-upserts-delete-counted-as-ignored.md)
+- [Deletes escaped the checks of units](bugs/deletes-escaped-the-checks-of-units.md)
+- [Giving up deletes made an ignored row live](bugs/giving-up-deletes-made-an-ignored-row-live.md)
 
 ## Lookups
 
@@ -196,6 +208,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Queries](decisions/queries.md)
 - [Why Spark scans a range of days more slowly on our own tables](decisions/scans-of-days.md)
 - [Slow spots of everyday operations](decisions/slow-spots-of-everyday-operations.md)
+- [Confirming another writer's bounds](decisions/confirming-bounds.md)
 
 **Bugs**
 
@@ -236,6 +249,12 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Repeated takeovers had reads refused](bugs/takeovers-had-reads-refused.md)
 - [Two first queries could hang a server](bugs/two-first-queries-could-hang-a-server.md)
 - [Reads that waited for settling took every place of a server](bugs/waiting-reads-took-every-place.md)
+- [A long list made an indexed `or` refused](bugs/a-long-list-made-an-indexed-or-refused.md)
+- [A null end opened a range](bugs/a-null-end-opened-a-range.md)
+- [A query believed another writer's bounds](bugs/a-query-believed-another-writers-bounds.md)
+- [A quoted name with a dot filtered another column](bugs/a-quoted-name-with-a-dot-filtered-another-column.md)
+- [An index on a function lost rows of a prefix in bytes](bugs/an-index-on-a-function-lost-rows-of-a-prefix-in-bytes.md)
+- [Both copies of merged markers shared a store](bugs/both-copies-of-merged-markers-shared-a-store.md)
 
 ## Following Iceberg and Delta tables
 
@@ -253,6 +272,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The backlog of a followed build](decisions/the-backlog-of-a-followed-build.md)
 - [The slowest fresh lookups](decisions/the-slowest-fresh-lookups.md)
 - [What we assume of S3, Glue, Iceberg and Delta](decisions/what-we-assume-of-s3-and-the-lakes.md)
+- [A stored claim for each name](decisions/a-stored-claim-for-each-name.md)
 
 **Bugs**
 
@@ -316,6 +336,12 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Two files had one inline vector](bugs/two-files-had-one-inline-vector.md)
 - [Two snapshots of a restored source had one instant](bugs/two-snapshots-had-one-instant.md)
 - [Variant keys that differ in case stop a Delta table](bugs/variant-keys-that-differ-in-case-stop-a-delta-table.md)
+- [A named instant expired with the order of its files](bugs/a-named-instant-expired-with-the-order-of-its-files.md)
+- [A query ahead of the log gave a replaced row](bugs/a-query-ahead-of-the-log-gave-a-replaced-row.md)
+- [A followed table looked empty in the middle of its source's commit](bugs/a-read-saw-half-of-a-transaction.md)
+- [A read took the sequencer's silence for consent](bugs/a-read-took-silence-for-consent.md)
+- [A retyped key failed lookups of one row](bugs/a-retyped-key-failed-lookups-of-one-row.md)
+- [Level 6 shows half of a transaction](bugs/level-6-shows-half-of-a-transaction.md)
 
 ## Iceberg clients and connectors
 
@@ -338,6 +364,8 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Spark gets rows from the index, in the optimizer's last rule](decisions/spark-extension.md)
 - [The Python client](decisions/the-python-client.md)
 - [Where the catalog refuses because a client would be silently wrong](decisions/what-iceberg-clients-get-wrong.md)
+- [A plan is read only by a handle with its rows](decisions/a-plan-is-read-only-by-its-own-handle.md)
+- [What a statement has read](decisions/what-a-statement-has-read.md)
 
 **Bugs**
 
@@ -459,6 +487,26 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Trino's plugin gave a struct of nulls for a null](bugs/trinos-plugin-gave-a-struct-of-nulls.md)
 - [Trino's plugin hid a read](bugs/trinos-plugin-hid-a-read.md)
 - [Trino's removal of orphans deleted live files](bugs/trinos-removal-of-orphans-deleted-live-files.md)
+- [Spark's changelog is empty if it has no start and its end has expired](bugs/a-changelog-whose-end-has-expired-is-empty.md)
+- [A late declared upsert took a newer row](bugs/a-late-declared-upsert-took-a-newer-row.md)
+- [A PyIceberg scan read past its snapshot after a commit through its handle](bugs/a-pyiceberg-scan-read-past-its-handles-commit.md)
+- [A statement with declared upserts brought a deleted row back](bugs/a-rewriting-statement-revived-a-deleted-row.md)
+- [A row that Flink deleted stayed live](bugs/a-row-that-flink-deleted-stayed-live.md)
+- [An incremental read by Java misses `-0.0`](bugs/an-incremental-read-misses-negative-zero.md)
+- [An incremental read by Java swapped columns, and missed a UUID](bugs/an-incremental-read-swapped-columns.md)
+- [An older Java handle, or one with no cookies, read newer rows](bugs/an-older-java-table-read-newer-rows.md)
+- [Engines dropped an index's rows by false bounds](bugs/engines-dropped-an-indexs-rows-by-false-bounds.md)
+- [Statements on indexes meant another table, field or index](bugs/engines-meant-another-table.md)
+- [Flink could not read a compacted table](bugs/flink-could-not-read-a-compacted-table.md)
+- [Flink ran two joins as one, and joined through words](bugs/flink-ran-two-joins-as-one.md)
+- [Flink's files hide its deletes](bugs/flinks-files-hide-its-deletes.md)
+- [Forked Python workers shared a connection](bugs/forked-python-workers-shared-a-connection.md)
+- [Iceberg clients read a lost time of a resting table](bugs/iceberg-read-a-lost-time-of-a-resting-table.md)
+- [`rebase-appends=false` missed a commit of the same session](bugs/no-rebasing-missed-a-commit-of-the-same-session.md)
+- [Python let Arrow guess its columns](bugs/python-let-arrow-guess-its-columns.md)
+- [Python refused a column of no times](bugs/python-refused-a-column-of-no-times.md)
+- [Spark scanned in spite of `require-index`](bugs/spark-scanned-in-spite-of-require-index.md)
+- [Iceberg's time travel missed a commit after a start with a fast clock](bugs/time-travel-missed-a-commit-after-a-fast-clock.md)
 
 ## Imports, input and output
 
@@ -573,6 +621,17 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [`--values-from` took the quotes of CSV for part of the values](bugs/values-from-took-csv-as-it-stood.md)
 - [Write dropped the values in a path](bugs/write-dropped-the-values-in-a-path.md)
 - [`write` refused a scan's JSON](bugs/write-refused-a-scans-json.md)
+- [A dead row stopped an Iceberg import](bugs/a-dead-row-stopped-an-iceberg-import.md)
+- [A whole number that ends in zero was refused](bugs/a-whole-number-that-ends-in-zero-was-refused.md)
+- [Accepting missing files reached every folder](bugs/accepting-missing-files-reaches-every-folder.md)
+- [An export lost a floating-point key](bugs/an-export-lost-a-floating-point-key.md)
+- [An export lost `latest_by`](bugs/an-export-lost-latest-by.md)
+- [An import believed a stale version hint](bugs/an-import-believed-a-stale-version-hint.md)
+- [An import believed an export's old key](bugs/an-import-believed-an-exports-old-key.md)
+- [An import left files out](bugs/an-import-left-files-out.md)
+- [An import passed over an original that it could not see](bugs/an-import-passed-over-an-original-it-could-not-see.md)
+- [The manual let an export delete a live table's files](bugs/the-manual-let-an-export-delete-live-files.md)
+- [Two lines of values were read as one pair](bugs/two-lines-of-values-were-read-as-one-pair.md)
 
 ## Parquet and the formats of runs
 
@@ -582,6 +641,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Other writers' files](decisions/other-writers-files.md)
 - [Our own Parquet pages](decisions/parquet-pages.md)
 - [Parquet scans of a wide table killed the server](decisions/parquet-scans-of-a-wide-table.md)
+- [Keeping the nanoseconds of INT96](decisions/keeping-the-nanoseconds-of-int96.md)
 
 **Bugs**
 
@@ -592,6 +652,8 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Polars could not read our Parquet](bugs/polars-could-not-read-our-parquet.md)
 - [Checking foreign values at import](bugs/values-that-a-footer-hides.md)
 - [What fuzzing the parsers found](bugs/what-fuzzing-the-parsers-found.md)
+- [A compaction dropped the nanoseconds of INT96 times](bugs/a-compaction-dropped-the-nanoseconds-of-int96.md)
+- [The older of two INT96 times won](bugs/the-older-of-two-int96-times-won.md)
 
 ## Stores, damage and repair
 
@@ -607,6 +669,8 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Stores that are away or lost](decisions/stores-that-are-away-or-lost.md)
 - [Twins of what records deletes](decisions/twins-of-what-records-deletes.md)
 - [Typed faults](decisions/typed-faults.md)
+- [A listing ends where the store says](decisions/a-listing-ends-where-the-store-says.md)
+- [A run never makes a backup worse](decisions/a-run-never-makes-a-backup-worse.md)
 
 **Bugs**
 
@@ -709,6 +773,26 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The main store's listings went unprobed](bugs/the-main-stores-listings-went-unprobed.md)
 - [Throttling failed a build for good](bugs/throttling-failed-a-build.md)
 - [A node with wrong flags rewrote the layout](bugs/wrong-flags-rewrote-the-layout.md)
+- [A backup called an unlisted object missing](bugs/a-backup-called-an-unlisted-object-missing.md)
+- [A backup deleted its copy of what the store had lost](bugs/a-backup-deleted-what-the-store-had-lost.md)
+- [A backup followed a store that had gone back](bugs/a-backup-followed-a-store-that-went-back.md)
+- [A backup forgot the instant of a followed table's read](bugs/a-backup-forgot-the-instant-of-a-read.md)
+- [A backup ignored the encryption that it was asked for](bugs/a-backup-ignored-its-encryption.md)
+- [A backup never got past slow copies](bugs/a-backup-never-got-past-slow-copies.md)
+- [A backup took rot, and kept it](bugs/a-backup-took-and-kept-rot.md)
+- [A backup's descriptor cut off the further stores](bugs/a-backups-descriptor-cut-off-further-stores.md)
+- [A backup's place that once filled stayed full](bugs/a-backups-full-place-stayed-full.md)
+- [A cut backup had a checkpoint without its lists](bugs/a-cut-backup-lacked-its-lists.md)
+- [A cut backup left rows under no name](bugs/a-cut-backup-left-rows-under-no-name.md)
+- [A cut backup lost a table that was made again](bugs/a-cut-backup-lost-a-remade-table.md)
+- [A repeated put hid a name from a listing](bugs/a-repeated-put-hid-a-name-from-a-listing.md)
+- [A replacement character stopped a listing](bugs/a-replacement-character-stopped-a-listing.md)
+- [A restore lost the times before a restart](bugs/a-restore-lost-the-times-before-a-restart.md)
+- [A restore under a slow clock skipped nothing](bugs/a-restore-under-a-slow-clock-skipped-nothing.md)
+- [A restored file lost its deletes](bugs/a-restored-file-lost-its-deletes.md)
+- [Markers and request ids had no repair](bugs/markers-had-no-repair.md)
+- [The restore command deleted a lake](bugs/the-restore-command-deleted-a-lake.md)
+- [The steps for a lost slot deleted its fence](bugs/the-steps-for-a-lost-slot-deleted-its-fence.md)
 
 ## Cleanup, retention and erasure
 
@@ -718,6 +802,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Index entries of erased rows, in files that stay](decisions/entries-of-erased-rows.md)
 - [A purge that rewrites in proportion to the rows](decisions/erasure-in-proportion.md)
 - [Erasure that says what it leaves, and imports that stay put](decisions/erasure.md)
+- [Late puts that have no key](decisions/late-puts-that-have-no-key.md)
 
 **Bugs**
 
@@ -773,6 +858,14 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Values from JSON match nothing](bugs/values-from-json-match-nothing.md)
 - [A purge advised compacting a followed table](bugs/a-purge-advised-compacting-a-followed-table.md)
 - [`unerased` overlooked copies of slots](bugs/unerased-overlooked-copies-of-slots.md)
+- [A disk cache kept a released file's erased rows](bugs/a-disk-cache-kept-a-released-file.md)
+- [A frozen node's checkpoint lands after a purge](bugs/a-frozen-nodes-checkpoint-lands-after-a-purge.md)
+- [A late checkpoint brought an erased value back](bugs/a-late-checkpoint-brought-an-erased-value-back.md)
+- [A purge at level 5 left the disk caches](bugs/a-purge-at-level-5-left-the-disk-caches.md)
+- [A purge erased the old version of a lost list](bugs/a-purge-erased-the-old-version-of-a-lost-list.md)
+- [A purge left the digest of an erased key](bugs/a-purge-left-the-digest-of-a-peak.md)
+- [A segment that was passed over kept its key](bugs/a-segment-that-was-passed-over-kept-its-key.md)
+- [Copies from a backup outlasted a purge](bugs/copies-from-a-backup-outlasted-a-purge.md)
 
 ## Memory and scale
 
@@ -792,6 +885,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The memory cases with ten times their rows](decisions/the-memory-cases-with-ten-times-their-rows.md)
 - [What grew faster than the workers](decisions/what-grew-with-the-workers.md)
 - [Where the job at full size lost its time](decisions/where-the-full-size-job-lost-its-time.md)
+- [One owner for memory](decisions/one-owner-for-memory.md)
 
 **Bugs**
 
@@ -829,6 +923,10 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Uploads took more memory than they had claimed](bugs/uploads-took-more-than-they-claimed.md)
 - [Waiting deletions held the heap](bugs/waiting-deletions-held-the-heap.md)
 - [Writing a vector held its stored form](bugs/writing-a-vector-held-its-stored-form.md)
+- [A wrong clock ended a purge's hour](bugs/a-wrong-clock-ended-a-purges-hour.md)
+- [Allowed commits ended the sequencer](bugs/allowed-commits-ended-the-sequencer.md)
+- [Allowed reads ended a server](bugs/allowed-reads-ended-a-server.md)
+- [Builds and tails ended small nodes](bugs/builds-and-tails-ended-small-nodes.md)
 
 ## Nodes, failover and upgrades
 
@@ -891,6 +989,9 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Two sides of a partition fought over the panel](bugs/two-sides-fought-over-the-panel.md)
 - [Urgent upkeep ran at low priority](bugs/urgent-upkeep-ran-at-low-priority.md)
 - [What earlier releases left in the store](bugs/what-earlier-releases-left-in-the-store.md)
+- [A dropped source stopped limited tokens](bugs/a-dropped-source-stopped-limited-tokens.md)
+- [A limited token reached hidden rows and names](bugs/a-limited-token-reached-hidden-rows.md)
+- [Some changes named no caller](bugs/some-changes-named-no-caller.md)
 
 ## Tests, benchmarks and the code
 
@@ -951,3 +1052,4 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Two checks forbade the repair of a missing vector](bugs/two-checks-forbade-the-repair-of-a-missing-vector.md)
 - [Two errors hid their remedy](bugs/two-errors-hid-their-remedy.md)
 - [What many seeds found](bugs/what-many-seeds-found.md)
+- [A test read a cache's size too soon](bugs/a-test-read-a-caches-size-too-soon.md)

@@ -20,3 +20,5 @@
 **What is left.** Delta's `DELETE`, `UPDATE` and `MERGE` choose their files by the log's bounds inside the command. With no such file they plan no scan, so the connector is never called, and they fail on a file that they did not choose. `iceberg/97` shows it. The cause was read, and no fix was built: it would have to replace those commands' choice of files. Iceberg also still drops a whole file whose false bounds say that every row matches, as it does with no connector.
 
 **Tests.** `SqlIndexesTest.falseBoundsHideNothingThatAnIndexHasFound` and `falseBoundsInDeltasLogHideNothingFromAQuery`.
+
+**A failure under overload.** The first test once saw its `MERGE` miss the row, on a machine with seven times as much work as cores. By reading, the snapshot of the statement before it was not indexed within a second, so Spark scanned and believed the bounds, as it does with no connector. The reason was not logged. The test now waits for each snapshot's index. That such a scan can miss rows is a known issue, and `require-index` turns it into an error.

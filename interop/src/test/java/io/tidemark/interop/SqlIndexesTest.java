@@ -400,11 +400,17 @@ class SqlIndexesTest {
                 softly.assertThat(inTrino.apply(query)).as(query).containsExactly(List.of("2"));
             }
         });
+        // An engine scans if its snapshot is not indexed within a second, and only an index finds the last file's row.
+        Runnable untilIndexed = () -> await().atMost(Duration.ofMinutes(1))
+                .until(() -> inSpark.apply(found).contains(List.of("5")));
         spark.sql("DELETE FROM prod." + name + " WHERE depot = 'YRK' AND part = 1");
+        untilIndexed.run();
         spark.sql(
                 "MERGE INTO prod." + name
                         + " USING (SELECT 'YRK' k) ON depot = k AND depot > 'Y' AND part = 2 WHEN MATCHED THEN UPDATE SET id = 4");
+        untilIndexed.run();
         spark.sql("UPDATE prod." + name + " SET id = 5 WHERE depot = 'YRK' AND part = 3");
+        untilIndexed.run();
         assertThat(inTrino.apply(found)).hasSize(4);
         trino.sql("DELETE FROM admin." + name + " WHERE depot = 'YRK' AND part = 4");
 
