@@ -18,6 +18,7 @@ The first five ran before the keys had their twin.
 - Beside a server of 0.6.0, the new sequencer's puts of a slot were held: either name or both, before the head or in the body. It was then frozen. Both servers agreed, with every acknowledged row. With both bodies held, no commit succeeded until the takeover, as [the decision](../decisions/no-name-is-written-twice.md#slots) says.
 - On MinIO, a purge of a table of 0.6.0 named the log when its note was 10, 40 and 58 minutes old, and not at 62.
 - The testers' scripts `specs/05`, `specs/06`, `terms/01` and `terms/02`, and 100 seeds. `terms/03` still shows, as a known issue.
+- The older scripts of `log`, `seeds/01`, `stores/93`, `94` and `97`, `operator/10`, `caveats/10` and `38`. Only `log/71` shows, which is outside the assumptions.
 
 ## The second reading
 
