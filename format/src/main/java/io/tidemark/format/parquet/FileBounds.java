@@ -35,6 +35,9 @@ final class FileBounds {
     private static final Set<Kind> TRUSTED =
             Set.of(Kind.INT32, Kind.INT64, Kind.DATE, Kind.MILLIS, Kind.MICROS, Kind.TEXT);
 
+    /** They rule no file out here, but a client skips row groups by them. */
+    private static final Set<Kind> TRUSTED_BY_CLIENTS = Set.of(Kind.FLOAT, Kind.DOUBLE, Kind.DECIMAL, Kind.BYTES);
+
     private static final Set<Kind> FLOATING = Set.of(Kind.FLOAT16, Kind.FLOAT, Kind.DOUBLE);
 
     private static final int MOST_BYTES = 24;
@@ -167,7 +170,9 @@ final class FileBounds {
             Column column = source.column();
             if (column != null
                     && column.id() == field.id()
-                    && trusted(metadata, source.leaf())
+                    && (trusted(metadata, source.leaf())
+                            || TRUSTED_BY_CLIENTS.contains(
+                                    source.leaf().meaning().kind()))
                     && !projection.shifts(source.leaf())) {
                 int first = 0;
                 for (RowGroup group : metadata.getRow_groups()) {
@@ -179,8 +184,10 @@ final class FileBounds {
         return claims;
     }
 
-    /** Whether each key but null lies within the bounds of its {@linkplain #ofGroups group}. */
-    static boolean enclose(NavigableMap<Integer, @Nullable KeyRange> groups, KeyScan keys, Runnable betweenSteps) {
+    /** Whether each key but null and NaN lies within the bounds of its {@linkplain #ofGroups group}. */
+    static boolean enclose(
+            NavigableMap<Integer, @Nullable KeyRange> groups, Column field, KeyScan keys, Runnable betweenSteps) {
+        KeyRange nan = nanOf(field);
         var check = new KeyVisitor() {
             boolean enclosed = true;
             int rowsDone;
@@ -195,7 +202,10 @@ final class FileBounds {
                     bounds = groups.floorEntry(position).getValue();
                     endOfGroup = Objects.requireNonNullElse(groups.higherKey(position), Integer.MAX_VALUE);
                 }
-                enclosed &= start == end || bounds == null || bounds.contains(bytes, start, end);
+                enclosed &= start == end
+                        || bounds == null
+                        || bounds.contains(bytes, start, end)
+                        || nan.contains(bytes, start, end);
             }
         };
         keys.run(batch -> {
@@ -204,6 +214,14 @@ final class FileBounds {
             check.rowsDone += batch.rows();
         });
         return check.enclosed;
+    }
+
+    private static KeyRange nanOf(Column field) {
+        if (field.type() != Type.Primitive.FLOAT && field.type() != Type.Primitive.DOUBLE) {
+            return NOTHING;
+        }
+        Object[] nan = field.type() == Type.Primitive.FLOAT ? new Object[] {Float.NaN} : new Object[] {Double.NaN};
+        return KeyRange.exactly(new KeyEncoder(List.of(field)).encode(nan));
     }
 
     private static @Nullable KeyRange rangeOf(FileMetaData metadata, Leaf leaf, Column column) {
@@ -236,6 +254,9 @@ final class FileBounds {
             return NOTHING;
         }
         Statistics statistics = chunk.getStatistics();
+        if (FLOATING.contains(leaf.meaning().kind()) && !startsAtANumber(statistics)) {
+            return null;
+        }
         byte[] min = statistics == null ? null : keyOf(leaf, column, statistics.getMin_value());
         byte[] max = statistics == null ? null : keyOf(leaf, column, statistics.getMax_value());
         return min == null || max == null || Arrays.compareUnsigned(min, max) > 0

@@ -387,7 +387,7 @@ public final class ParquetFiles {
                 List.of(FieldPaths.asRead(field)),
                 (metadata, projection) -> FileBounds.ofGroups(metadata, projection, field));
         return groups.values().stream().allMatch(Objects::isNull)
-                || FileBounds.enclose(groups, open(source).keys(List.of(field)), scheduler::betweenSteps);
+                || FileBounds.enclose(groups, field, open(source).keys(List.of(field)), scheduler::betweenSteps);
     }
 
     /** As {@link #bounds}, but empty unless Tidemark wrote the file. */
