@@ -45,4 +45,4 @@ In each of these cases a stock client may skip rows by false bounds, as it does 
 - A plan's 5 s have run out before it came to the file. The file is in the plan, but is not copied.
 - The filter of a followed table has no index, or has too many matches to count in over 256 files.
 - The client reads manifests, and asks for no plan. `FooterBounds` repeats a footer's bounds there for some files, by which that client would skip them anyway.
-- The column is of a type whose bounds Tidemark never uses, such as a decimal, and the writer is not fastparquet.
+- The column is of a type whose bounds are not checked, such as a boolean, and the writer is not fastparquet. Floats, decimals and bytes [are checked](../bugs/a-client-skipped-by-false-bounds-of-floats.md).
