@@ -1,6 +1,6 @@
 # Statements on indexes meant another table, field or index
 
-**Found by** testers, with `user/01` and `t-clients/02`, and by hand.
+**Found by** testers, with `user/01` and a remade Delta table, and by hand.
 
 | Case | What happened |
 | --- | --- |
