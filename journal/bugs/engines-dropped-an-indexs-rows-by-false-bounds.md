@@ -21,4 +21,4 @@
 
 **Tests.** `SqlIndexesTest.falseBoundsHideNothingThatAnIndexHasFound` and `falseBoundsInDeltasLogHideNothingFromAQuery`.
 
-**A failure under overload.** The first test once saw its `MERGE` miss the row, on a machine with seven times as much work as cores. By reading, the snapshot of the statement before it was not indexed within a second, so Spark scanned and believed the bounds, as it does with no connector. The reason was not logged. The test now waits for each snapshot's index. That such a scan can miss rows is a known issue, and `require-index` turns it into an error.
+**A failure under overload.** The first test once saw its `MERGE` miss the row, on a machine with seven times as much work as cores. By reading, the snapshot of the statement before it was not indexed within a second, so Spark scanned and believed the bounds, as it does with no connector. The reason was not logged. A wait before each statement was the first remedy, and a second reader found it weaker. The test now runs them under `require-index`, and repeats only one that is refused for an unknown snapshot. That such a scan can miss rows is a known issue, and `require-index` turns it into an error.

@@ -23,3 +23,23 @@ The seed was 70113. Every commit passed, and each job had 164 to 288 answers jud
 | Write p99 meanwhile, ms | 1,266, 1,533, 1,538 | 1,798, 1,841, 1,282 |
 
 The times are within each other's spread. A followed job takes about 6% more core-seconds in the two warm pairs, and its first lookup was slower in both. Each p99 rests on 40 to 110 writes, so it is nearly the slowest one.
+
+## With the testers' fixes too
+
+This had 240 files, the seed 70291 and six seconds of lookups, and verified both indexes. Every commit passed, and each job had 145 to 239 answers judged, with no fault. No run waited over 11 s for its host.
+
+| | b06c6405 | 79b93af4 |
+| --- | --- | --- |
+| **Followed, s** | 10.0, 9.4, 9.3 | 9.9, 8.6, 8.7 |
+| Its core-seconds | 80, 77, 71 | 78, 72, 69 |
+| The source's write p99 meanwhile, ms | 1,306, 998, 949 | 1,084, 797, 810 |
+| The first lookup of a key, ms | 2,227, 1,684, 2,005 | 1,809, 1,498, 1,435 |
+| Later lookups' p50, ms | 375, 293, 275 | 340, 294, 363 |
+| **Imported, s** | 6.3, 7.0, 6.5 | 6.5, 6.1, 6.4 |
+| Its core-seconds | 52, 53, 52 | 52, 50, 48 |
+| Write p50 meanwhile, ms | 336, 413, 385 | 378, 354, 422 |
+| Write p99 meanwhile, ms | 1,414, 1,773, 1,606 | 1,631, 1,134, 1,563 |
+
+**The fixes cost the main job nothing that these runs can show.** The slower first lookup of the first series did not come again. Ours had the quieter host in two pairs, so we claim no gain.
+
+Neither series lists over 1,000 files, so they say nothing of the new listing's speed on a real store. Backups between buckets, commits on SeaweedFS, sorts on small heaps and the engines' doubted bounds were not timed.

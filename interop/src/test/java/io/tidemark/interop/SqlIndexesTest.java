@@ -400,17 +400,12 @@ class SqlIndexesTest {
                 softly.assertThat(inTrino.apply(query)).as(query).containsExactly(List.of("2"));
             }
         });
-        // An engine scans if its snapshot is not indexed within a second, and only an index finds the last file's row.
-        Runnable untilIndexed = () -> await().atMost(Duration.ofMinutes(1))
-                .until(() -> inSpark.apply(found).contains(List.of("5")));
-        spark.sql("DELETE FROM prod." + name + " WHERE depot = 'YRK' AND part = 1");
-        untilIndexed.run();
-        spark.sql(
+        throughAnIndex("DELETE FROM prod." + name + " WHERE depot = 'YRK' AND part = 1");
+        throughAnIndex(
                 "MERGE INTO prod." + name
                         + " USING (SELECT 'YRK' k) ON depot = k AND depot > 'Y' AND part = 2 WHEN MATCHED THEN UPDATE SET id = 4");
-        untilIndexed.run();
-        spark.sql("UPDATE prod." + name + " SET id = 5 WHERE depot = 'YRK' AND part = 3");
-        untilIndexed.run();
+        throughAnIndex("UPDATE prod." + name + " SET id = 5 WHERE depot = 'YRK' AND part = 3");
+        await().atMost(Duration.ofMinutes(1)).until(() -> inSpark.apply(found).size() == 4);
         assertThat(inTrino.apply(found)).hasSize(4);
         trino.sql("DELETE FROM admin." + name + " WHERE depot = 'YRK' AND part = 4");
 
@@ -442,6 +437,20 @@ class SqlIndexesTest {
         assertThat(spark.sql("SELECT id FROM " + table + " WHERE id < 100 ORDER BY id")
                         .rows())
                 .containsExactly(List.of("2"), List.of("4"));
+    }
+
+    /** Spark would scan, and so believe the bounds, if its snapshot were not indexed within a second. Only that is tried again. */
+    private static void throughAnIndex(String statement) {
+        spark.sql("SET spark.tidemark.require-index=true");
+        try {
+            await().atMost(Duration.ofMinutes(2))
+                    .pollDelay(Duration.ZERO)
+                    .ignoreExceptionsMatching(
+                            e -> String.valueOf(e.getMessage()).contains("is not indexed yet"))
+                    .until(() -> spark.sql(statement) != null);
+        } finally {
+            spark.sql("SET spark.tidemark.require-index=false");
+        }
     }
 
     /** The delete file has bounds, by which a scan for other ids may skip it. */
