@@ -1,7 +1,7 @@
 # The journal
 
 `decisions/` has one entry for each design decision, with the options that lost and their numbers. `bugs/` has the bugs, how they were found and what was wrong. `models/` has [models of protocols](decisions/the-next-log.md). `runs/` has the output of benchmarks, such as [what the fixes for lost data cost](runs/what-the-fixes-for-lost-data-cost.md), [those for crashes](runs/what-the-fixes-for-crashes-cost.md), [what drafts of slots cost](runs/what-drafts-of-slots-cost.md), [what the whole round cost](runs/what-the-round-of-fixes-cost.md), [what the refusals cost](runs/what-the-refusals-cost.md), [faults after them](runs/faults-after-the-refusals.md), [attempts to break them](runs/trying-to-break-the-refusals.md), [commit p99 in six set-ups](runs/commit-p99-in-six-set-ups.md) and [the closing check of 0.6.0](runs/the-closing-check-of-0.6.md).
-After 0.6.0 come [what its fixes cost](runs/what-the-fixes-of-0.6-cost.md), and the attempts to break them, in `runs/breaking-*`, with [a second reading of the late ones](runs/a-second-reading-of-the-late-fixes.md).
+After 0.6.0 come [what its fixes cost](runs/what-the-fixes-of-0.6-cost.md), [the scripts after them](runs/the-scripts-after-the-first-fixes-of-0.6.md), and the attempts to break them, in `runs/breaking-*`, with [a second reading of the late ones](runs/a-second-reading-of-the-late-fixes.md).
 An entry tells of its own time, and [the manual](../README.md#documentation) of today. A tester is a model that checked the product from outside, and had not written the code. The subjects below are model-labelled.
 
 - [Building an index](#building-an-index)

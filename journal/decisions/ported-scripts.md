@@ -65,3 +65,14 @@ Someone else compared this port with its original, by reading.
 | Script | What changed | Verdict |
 | --- | --- | --- |
 | `outside/02` | An import now lists its folder once, and asks for the second page by a name and not by a token, so the original never met its fault. The port spoils each later page in an import of its own, and uses our rig. | Stricter: an import with no fault must also succeed. It passed, and so did its control. |
+
+## After 0.6.0
+
+Someone else compared each port with its original, and found it as strict.
+
+| Script | Its port | What changed |
+| --- | --- | --- |
+| `suspects/04` | `log/72` | It waits for level 7, at which checkpoints get their keys. A table passes level 6 too quickly for the original to see it. |
+| `suspects/16` | `operator/98` | Its control takes a level above 6 too. So does `caveats/97`. |
+| `sql/07`, `sql/09` | `iceberg/87`, `88` | Each also runs on a plain Iceberg table, which gives the same wrong rows. Both still fail. |
+| `backups/11` | `LostSlotTest` | The script passes only because the runbook's old sentence is gone. The test runs the new steps. |
