@@ -133,6 +133,11 @@ final class CustomerCommand implements Callable<Integer> {
             description = "Writers stop then, even if the job has not ended. Default: ${DEFAULT-VALUE}.")
     int mostIngestSeconds = 180;
 
+    @Option(
+            names = "--idle-window",
+            description = "After the lookups, time the writers alone for as long as the job took.")
+    boolean idleWindow;
+
     @Mixin
     RigOptions rigOptions;
 
@@ -179,7 +184,8 @@ final class CustomerCommand implements Callable<Integer> {
                 Duration.ofSeconds(upkeepSeconds),
                 Duration.ofSeconds(warmSeconds),
                 Duration.ofSeconds(lookupSeconds),
-                Duration.ofSeconds(mostIngestSeconds));
+                Duration.ofSeconds(mostIngestSeconds),
+                idleWindow);
         try (Rig rig = new Rig(rigOptions, console, s3);
                 CustomerJob job = new CustomerJob(
                         rig, s3, shares, lake, workload, times, new CustomerJob.Reads(covered, noWorker, lookupRate))) {

@@ -4,10 +4,12 @@ import io.tidemark.bench.lake.Lake;
 import io.tidemark.bench.lake.Shares;
 import io.tidemark.bench.rig.Console;
 import io.tidemark.bench.rig.ImitatedS3;
+import io.tidemark.bench.rig.PooledLimit;
 import io.tidemark.bench.rig.RigOptions;
 import io.tidemark.bench.rig.SmallServer;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
+import io.tidemark.core.TidemarkException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +37,8 @@ final class ShareCommand implements Callable<Integer> {
     @Option(
             names = "--dealer",
             paramLabel = "HOST:PORT",
-            description = "The share that says which file to write next. Without it, this machine has no files.")
+            description =
+                    "The share that says which file to write next, and keeps the limits. Without it, this machine has no files.")
     @Nullable
     String dealer;
 
@@ -58,13 +61,19 @@ final class ShareCommand implements Callable<Integer> {
             List<DataFile> files = dealer == null
                     ? List.of()
                     : Lake.writeShare(s3, scheduler, table.shape(), Shares.numbersFrom(dealer, mostFiles));
-            // Every share has files of every day, so each takes its part of a day's limit.
-            int ownReads =
-                    Math.max(1, (int) Math.ceilDiv((long) ImitatedS3.READS_PER_PREFIX * files.size(), table.files));
-            s3.limitPrefixes(
-                    path -> Lake.Part.of(path) == Lake.Part.FIRST_FILES ? ownReads : ImitatedS3.READS_PER_PREFIX);
+            PooledLimit days = new PooledLimit(scheduler);
+            s3.limitPrefixes(_ -> ImitatedS3.READS_PER_PREFIX);
+            s3.limitReadsWithOtherMachines(path -> Lake.Part.of(path) != Lake.Part.FIRST_FILES || days.admits(path));
             written.complete(files);
             console.say("Serving %,d files", files.size());
+            while (dealer != null) {
+                scheduler.sleep(PooledLimit.BETWEEN_REPORTS);
+                try {
+                    days.reportTo(Shares.keeperAt(dealer));
+                } catch (TidemarkException e) {
+                    console.say("FAULT: some reads had no limit. %s", e.getMessage());
+                }
+            }
             return scheduler.await(new CompletableFuture<Integer>());
         }
     }

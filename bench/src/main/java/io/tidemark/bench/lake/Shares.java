@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.bench.rig.ImitatedS3;
+import io.tidemark.bench.rig.PooledLimit;
 import io.tidemark.bench.rig.Requests;
 import io.tidemark.bench.rig.SmallServer;
 import io.tidemark.bench.workload.TableShape;
@@ -11,6 +12,8 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +27,7 @@ import org.apache.iceberg.PartitionSpec;
 /**
  * The machines that hold a lake which is too large for one. Each has a share of the first files in a bucket of its own, and
  * tells of them and of its requests on the port after its store's. One deals out the files' numbers, so that a slow machine
- * writes fewer.
+ * writes fewer, and keeps each day's limit for all.
  */
 public record Shares(Scheduler scheduler, List<String> stores) {
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -36,6 +39,7 @@ public record Shares(Scheduler scheduler, List<String> stores) {
     public static SmallServer serve(ImitatedS3 s3, TableShape shape, CompletableFuture<List<DataFile>> written) {
         URI store = s3.endpoint();
         AtomicInteger dealt = new AtomicInteger();
+        PooledLimit.Keeper limits = PooledLimit.keeper(ImitatedS3.READS_PER_PREFIX);
         return new SmallServer(store.getHost(), store.getPort() + 1, exchange -> {
             Object reply = switch (exchange.getRequestURI().getPath()) {
                 case "/files" ->
@@ -45,6 +49,8 @@ public record Shares(Scheduler scheduler, List<String> stores) {
                                     .map(file -> ContentFileParser.toJson(file, NO_PARTITIONS))
                                     .toList());
                 case "/next" -> dealt.getAndIncrement();
+                case "/reads" ->
+                    limits.charge(JSON.readValue(exchange.getRequestURI().getQuery(), new TypeReference<>() {}));
                 case "/clear" -> {
                     s3.forget(path -> Lake.Part.of(path) == Lake.Part.CLUSTER_STORE);
                     yield true;
@@ -61,6 +67,13 @@ public record Shares(Scheduler scheduler, List<String> stores) {
         return () -> asked.getAndIncrement() < most
                 ? ask(dealer, "/next", new TypeReference<Integer>() {})
                 : Integer.MAX_VALUE;
+    }
+
+    public static PooledLimit.Keeper keeperAt(String dealer) {
+        return reads -> ask(
+                dealer,
+                "/reads?" + URLEncoder.encode(JSON.valueToTree(reads).toString(), StandardCharsets.UTF_8),
+                new TypeReference<>() {});
     }
 
     public Map<Lake.Part, Requests> requests() {

@@ -69,10 +69,7 @@ public final class ImitatedS3 implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopStore));
         URI address = options.gatewayAddress();
         this.gateway = new S3Gateway(
-                address,
-                backend,
-                new S3Gateway.Manner(options.awsPath, options.putAndListMillis, smallMachine),
-                scheduler);
+                address, backend, new S3Gateway.Manner(options.awsPath, options.putAndListMillis), scheduler);
         // A bucket's name picks its endpoint, so each machine's have names of their own.
         String bucket = LAKE + (forOthers ? "-" + address.getAuthority().replaceAll("[.:]", "-") : "");
         this.lake = Stores.openPlain(
@@ -131,6 +128,11 @@ public final class ImitatedS3 implements AutoCloseable {
     /** By {@code /bucket/key}. Objects of one folder with the same limit share it. Writes get their share on S3 of it. */
     public void limitPrefixes(ToIntFunction<String> readsPerSecond) {
         gateway.limitPrefixes(readsPerSecond);
+    }
+
+    /** A read of a {@code /bucket/key} must pass this too. */
+    public void limitReadsWithOtherMachines(Predicate<String> admits) {
+        gateway.limitReadsWithOtherMachines(admits);
     }
 
     /** All that clusters and their clients have asked, grouped by a function of {@code /bucket/key}. */

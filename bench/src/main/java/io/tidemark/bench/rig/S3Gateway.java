@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.apache.commons.io.output.CountingOutputStream;
 import org.eclipse.jetty.http.HttpStatus;
@@ -31,7 +32,6 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
 final class S3Gateway implements AutoCloseable {
     static final int MOST_REQUESTS = 4096;
     private static final int INPUT_BUFFER_BYTES = 64 << 10;
-    private static final Duration BURST_OF_A_SHARE = Duration.ofSeconds(2);
     private static final double MEDIAN_NANOS = 30e6;
     /** It puts the p99 at 150 ms. */
     private static final double SIGMA = Math.log(5) / 2.326;
@@ -44,11 +44,8 @@ final class S3Gateway implements AutoCloseable {
     /** S3 splits its keys as it sees fit. Here each folder is a prefix. */
     private record Prefix(String folder, boolean reading, int readsPerSecond) {}
 
-    /**
-     * @param asAws tells nodes to take the path that they take on AWS
-     * @param smallMachine is one share of many, and has a small part of each limit
-     */
-    record Manner(boolean asAws, int putAndListMillis, boolean smallMachine) {}
+    /** @param asAws tells nodes to take the path that they take on AWS */
+    record Manner(boolean asAws, int putAndListMillis) {}
 
     private final Backend backend;
     private final Manner manner;
@@ -60,6 +57,7 @@ final class S3Gateway implements AutoCloseable {
     private final Map<String, Requests> requestsByPath = new ConcurrentHashMap<>();
     private volatile PiecedObjects pieced = PiecedObjects.NONE;
     private volatile ToIntFunction<String> readsPerSecond = _ -> Integer.MAX_VALUE;
+    private volatile Predicate<String> otherMachinesAllow = _ -> true;
 
     S3Gateway(URI address, Backend backend, Manner manner, Scheduler scheduler) {
         this.manner = manner;
@@ -129,6 +127,10 @@ final class S3Gateway implements AutoCloseable {
         limits.clear();
     }
 
+    void limitReadsWithOtherMachines(Predicate<String> admits) {
+        otherMachinesAllow = admits;
+    }
+
     /** Since the start, by bucket and key. */
     Map<String, Requests> requestsByPath() {
         return Map.copyOf(requestsByPath);
@@ -147,7 +149,8 @@ final class S3Gateway implements AutoCloseable {
         boolean reading =
                 request.getMethod().equals("GET") || request.getMethod().equals("HEAD");
         boolean admitted =
-                admits(new Prefix(name.substring(0, name.lastIndexOf('/')), reading, readsPerSecond.applyAsInt(name)));
+                admits(new Prefix(name.substring(0, name.lastIndexOf('/')), reading, readsPerSecond.applyAsInt(name)))
+                        && (!reading || otherMachinesAllow.test(name));
         // Slow puts and listings are later by a constant, so that their tail does not grow with it.
         double extraNanos = reading && listed == null ? 0 : manner.putAndListMillis() * 1e6 - MEDIAN_NANOS;
         scheduler.sleep(Duration.ofNanos((long) Math.max(
@@ -179,16 +182,6 @@ final class S3Gateway implements AutoCloseable {
 
     private boolean admits(Prefix prefix) {
         long perSecond = (long) Math.ceil(prefix.readsPerSecond() * (prefix.reading() ? 1 : WRITES_FOR_EACH_READ));
-        if (manner.smallMachine()) {
-            // Its part of a limit is so small that chance alone would pass it in many a second.
-            return !limits.computeIfAbsent(
-                            prefix,
-                            _ -> RateLimiter.smoothBuilder(
-                                            Duration.ofSeconds(1).dividedBy(Math.min(perSecond, 1_000_000)))
-                                    .build())
-                    .tryReservePermit(BURST_OF_A_SHARE)
-                    .isNegative();
-        }
         return limits.computeIfAbsent(
                         prefix,
                         _ -> RateLimiter.burstyBuilder(perSecond, Duration.ofSeconds(1))

@@ -71,6 +71,7 @@ public final class CustomerJob implements AutoCloseable {
      * @param headStart how long a source's writers have run when the following begins
      * @param lookups how long lookups go on, and writers with them, when both indexes are ready
      * @param mostIngest writers stop after this even if the job has not ended, so that the disk does not fill
+     * @param idleWindow after the lookups, writers and upkeep go on alone for as long as the job took
      */
     public record Times(
             Duration retention,
@@ -78,7 +79,8 @@ public final class CustomerJob implements AutoCloseable {
             Duration upkeep,
             Duration headStart,
             Duration lookups,
-            Duration mostIngest) {}
+            Duration mostIngest,
+            boolean idleWindow) {}
 
     /**
      * @param covered the indexes include the columns that lookups ask for
@@ -97,7 +99,8 @@ public final class CustomerJob implements AutoCloseable {
             int retried,
             boolean outlastedTheJob,
             CommitLatency duringJobMs,
-            CommitLatency whenReadyMs) {}
+            CommitLatency whenReadyMs,
+            @Nullable CommitLatency idleMs) {}
 
     /** @param coldMs the first ten, one after the other, or as many as there was time for */
     public record Asked(IndexKind index, double firstMs, Latency coldMs, Latency laterMs, Lookups.Totals totals) {}
@@ -159,15 +162,23 @@ public final class CustomerJob implements AutoCloseable {
         private static String describe(Commits commits) {
             Latency writes = commits.duringJobMs().write();
             return String.format(
-                    Locale.ROOT,
-                    "commits  %d of %d passed; during the job p50 %.0f ms, p99 %.0f ms of %d; afterwards %.0f and %.0f ms",
-                    commits.passed(),
-                    commits.due(),
-                    writes.p50(),
-                    writes.p99(),
-                    writes.count(),
-                    commits.whenReadyMs().write().p50(),
-                    commits.whenReadyMs().write().p99());
+                            Locale.ROOT,
+                            "commits  %d of %d passed; during the job p50 %.0f ms, p99 %.0f ms of %d; afterwards %.0f and %.0f ms",
+                            commits.passed(),
+                            commits.due(),
+                            writes.p50(),
+                            writes.p99(),
+                            writes.count(),
+                            commits.whenReadyMs().write().p50(),
+                            commits.whenReadyMs().write().p99())
+                    + (commits.idleMs() instanceof CommitLatency idle
+                            ? String.format(
+                                    Locale.ROOT,
+                                    "; idle %.0f and %.0f ms of %d",
+                                    idle.write().p50(),
+                                    idle.write().p99(),
+                                    idle.write().count())
+                            : "");
         }
 
         private static String describe(Judge.Verdict checked, List<JsonNode> verified) {
@@ -278,6 +289,7 @@ public final class CustomerJob implements AutoCloseable {
             showRecovery(trial, ofKeys, whenReady);
         }
         enough.complete(true);
+        Window idle = times.idleWindow() ? trial.idle(Duration.ofNanos((long) (duringJob.seconds() * 1e9))) : null;
         stopWriters();
         rig.console().say("The writers have stopped");
         double catchUp = awaitFresh(trial);
@@ -290,7 +302,8 @@ public final class CustomerJob implements AutoCloseable {
                 ingest.retries(),
                 outlasted,
                 CommitLatency.within(ingest, List.of(duringJob)),
-                CommitLatency.within(ingest, List.of(whenReady)));
+                CommitLatency.within(ingest, List.of(whenReady)),
+                idle == null ? null : CommitLatency.within(ingest, List.of(idle)));
         show(Result.describe(commits) + "; the longest "
                 + Math.round(commits.duringJobMs().write().max()) + " ms");
         Judge.Verdict answers = judgeAnswers(trial);
