@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,8 @@ final class CpuShare {
     private static final long FIRST_STEP_NANOS = Duration.ofMillis(1).toNanos();
 
     private static final long SHORTEST_WAIT_NANOS = Duration.ofMillis(1).toNanos();
-    private static final long CALLER_CHECK_NANOS = Duration.ofMillis(250).toNanos();
+    /** A request that has computed for so long has got on, though it may have nothing to send yet. */
+    private static final long PROGRESS_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Scheduler scheduler;
     private final LongSupplier threadCpuNanos;
@@ -54,7 +56,7 @@ final class CpuShare {
     Scheduler.Bound bound(Requester requester) {
         Request request = new Request(requester);
         Meter outer = meters.get();
-        meters.set(new Meter(request));
+        meters.set(new Meter(request, request.deadline));
         return () -> {
             meters.set(outer);
             request.end();
@@ -67,6 +69,19 @@ final class CpuShare {
         return meter != null && meter.request.thread.equals(Thread.currentThread())
                 ? meter.request.requester
                 : () -> true;
+    }
+
+    Deadline deadline() {
+        Meter meter = meters.get();
+        return meter == null ? Deadline.NONE : meter.deadline;
+    }
+
+    /** For a thread that the request pays for, but may not wait for. */
+    void dropDeadline() {
+        Meter meter = meters.get();
+        if (meter != null) {
+            meter.deadline = Deadline.NONE;
+        }
     }
 
     <T> T unbounded(Supplier<T> work) {
@@ -108,8 +123,9 @@ final class CpuShare {
         if (parent == null || parent.request.ended) {
             return work;
         }
+        Deadline deadline = parent.deadline;
         return () -> {
-            Meter meter = new Meter(parent.request);
+            Meter meter = new Meter(parent.request, deadline);
             meters.set(meter);
             try {
                 return work.get();
@@ -127,10 +143,22 @@ final class CpuShare {
         }
         long waitNanos = charge(meter.request, meter.read() + (meter.stepped ? 0 : FIRST_STEP_NANOS));
         meter.stepped = true;
-        if (waitNanos >= SHORTEST_WAIT_NANOS) {
-            scheduler.sleep(Duration.ofNanos(waitNanos));
+        try {
+            if (waitNanos >= SHORTEST_WAIT_NANOS) {
+                scheduler.awaitWhileWanted(new CompletableFuture<>(), Duration.ofNanos(waitNanos));
+            }
+            meter.request.requireWanted();
+        } catch (Deadline.Passed left) {
+            forget(meter.request);
+            throw left;
         }
-        meter.request.checkWanted();
+    }
+
+    /** What it still owes must not raise the price of others' steps. */
+    private void forget(Request request) {
+        synchronized (large) {
+            large.remove(request);
+        }
     }
 
     void noteCommit() {
@@ -157,10 +185,12 @@ final class CpuShare {
     /** One thread's work for a request. */
     private final class Meter {
         final Request request;
+        Deadline deadline;
         boolean stepped;
         private long readNanos = threadCpuNanos.getAsLong();
 
-        Meter(Request request) {
+        Meter(Request request, Deadline deadline) {
+            this.deadline = deadline;
             this.request = request;
         }
 
@@ -178,19 +208,25 @@ final class CpuShare {
 
         volatile boolean ended;
         final Requester requester;
+        final Deadline deadline;
         final Thread thread = Thread.currentThread();
         private long freeNanos = FREE_NANOS;
-        private long checkedNanos = scheduler.nanoTime();
-        private boolean abandoned;
+        private long nanosSinceProgress;
 
         Request(Requester requester) {
             this.requester = requester;
+            this.deadline = new Deadline(scheduler::nanoTime, requester::isWaiting);
         }
 
         /** The step that uses up the free time is free too: it may have loaded something for all requests. */
         synchronized boolean spendFree(long cpuNanos) {
             boolean free = freeNanos > 0;
             freeNanos -= cpuNanos;
+            nanosSinceProgress += cpuNanos;
+            if (nanosSinceProgress >= PROGRESS_NANOS) {
+                nanosSinceProgress = 0;
+                deadline.renew();
+            }
             return free;
         }
 
@@ -202,20 +238,17 @@ final class CpuShare {
             freeNanos = Math.min(freeNanos, nanos);
         }
 
-        synchronized void checkWanted() {
-            if (!ended && !abandoned && scheduler.nanoTime() - checkedNanos > CALLER_CHECK_NANOS) {
-                checkedNanos = scheduler.nanoTime();
-                abandoned = !requester.isWaiting();
-            }
-            if (abandoned) {
-                throw ErrorCode.UNAVAILABLE.error("The request has ended, or its caller has left");
+        /** What a large request is still reading ahead stops at its next step. */
+        synchronized void requireWanted() {
+            deadline.requireCaller();
+            if (ended && freeNanos <= 0) {
+                throw ErrorCode.UNAVAILABLE.error("The request has ended");
             }
         }
 
-        /** What a large request is still reading ahead stops at its next step. */
         synchronized void end() {
             ended = true;
-            abandoned |= freeNanos <= 0;
+            deadline.end();
         }
     }
 }

@@ -21,6 +21,9 @@ public final class ReadCache {
     /** With a worker's default cache, a quarter of its heap. */
     private static final double JOB_BYTES_PER_CACHE_BYTE = 2;
 
+    /** A load has ended with its own request, so one of those who waited for it takes over. */
+    private static final Object GIVEN_UP = new Object();
+
     private record Weighed(Object value, int bytes) {}
 
     private final Scheduler scheduler;
@@ -76,7 +79,8 @@ public final class ReadCache {
         CompletableFuture<Object> mine = new CompletableFuture<>();
         CompletableFuture<Object> theirs = loading.putIfAbsent(key, mine);
         if (theirs != null) {
-            return (T) scheduler.await(theirs);
+            Object loaded = scheduler.awaitWhileWanted(theirs);
+            return GIVEN_UP.equals(loaded) ? get(key, load, sizeInBytes) : (T) loaded;
         }
         try {
             T value = load.get();
@@ -84,10 +88,11 @@ public final class ReadCache {
             mine.complete(value);
             return value;
         } catch (RuntimeException | Error e) {
-            mine.completeExceptionally(e);
+            loading.remove(key, mine);
+            var unused = scheduler.deadline().hasPassed() ? mine.complete(GIVEN_UP) : mine.completeExceptionally(e);
             throw e;
         } finally {
-            loading.remove(key);
+            loading.remove(key, mine);
         }
     }
 

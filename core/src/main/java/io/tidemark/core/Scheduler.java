@@ -66,10 +66,65 @@ public interface Scheduler {
 
     /**
      * Takes this thread's work, and that of the threads it starts, as one request. If that proves large, it gets only a
-     * share of the cores, and it ends when it is no longer wanted. Both happen {@link #betweenSteps}.
+     * share of the cores, {@link #betweenSteps}. It also gets a {@link #deadline}.
      */
     default Bound bound(Requester requester) {
         return () -> {};
+    }
+
+    /** That of this thread's request. Threads of {@link #fork} and {@link #map} share it. Those of {@link #start} and {@link #forAll} have none. */
+    default Deadline deadline() {
+        return Deadline.NONE;
+    }
+
+    /** As {@link #awaitDone}, for work that is being done for the request. Throws {@link Deadline.Passed} once its caller has left. */
+    default boolean awaitWhileWanted(CompletableFuture<?> future, Duration timeout) {
+        Deadline deadline = future.isDone() ? Deadline.NONE : deadline();
+        return deadline.canPass() ? awaitLooking(future, timeout, deadline::requireCaller) : awaitDone(future, timeout);
+    }
+
+    /** As {@link #await}, and throws likewise. The work itself goes on until its own next wait or step. */
+    default <T> T awaitWhileWanted(CompletableFuture<T> future) {
+        while (!future.isDone()) {
+            awaitWhileWanted(future, Duration.ofDays(1));
+        }
+        return await(future);
+    }
+
+    /**
+     * As {@link #awaitDone}, for a place in a queue. It uses up the request's time, and throws {@link Deadline.Passed} when there
+     * is none left. The place may have been granted by then.
+     */
+    default boolean awaitInLine(CompletableFuture<?> future, Duration timeout) {
+        Deadline deadline = future.isDone() ? Deadline.NONE : deadline();
+        if (!deadline.canPass()) {
+            return awaitDone(future, timeout);
+        }
+        try (Bound line = deadline.standInLine()) {
+            return awaitLooking(future, timeout, deadline::requireTime);
+        }
+    }
+
+    /** The pause before another try. It counts and throws as {@link #awaitInLine} does. */
+    default void backOff(Duration pause) {
+        if (deadline().canPass()) {
+            awaitInLine(new CompletableFuture<>(), pause);
+        } else {
+            sleep(pause);
+        }
+    }
+
+    private boolean awaitLooking(CompletableFuture<?> future, Duration timeout, Runnable look) {
+        long startNanos = nanoTime();
+        for (Duration rest = timeout; ; rest = timeout.minus(since(startNanos))) {
+            look.run();
+            if (rest.compareTo(Deadline.BETWEEN_LOOKS) <= 0) {
+                return awaitDone(future, rest.isNegative() ? Duration.ZERO : rest);
+            }
+            if (awaitDone(future, Deadline.BETWEEN_LOOKS)) {
+                return true;
+            }
+        }
     }
 
     /** This thread's request is about to wait for one table's backlog, so it leaves its place to the requests of other tables. */
@@ -170,7 +225,10 @@ public interface Scheduler {
         };
         List<CompletableFuture<?>> others = new ArrayList<>();
         for (int i = 1; i < Math.min(parallelism, inputs.size()); i++) {
-            others.add(start(drain));
+            others.add(fork(() -> {
+                drain.run();
+                return true;
+            }));
         }
         drain.run();
         for (CompletableFuture<?> other : others) {

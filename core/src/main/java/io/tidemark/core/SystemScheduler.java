@@ -135,6 +135,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         Runnable watched = reportingErrors(work);
         return fork(
                 () -> {
+                    share.dropDeadline();
                     watched.run();
                     return true;
                 },
@@ -187,6 +188,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     @Override
     public Bound bound(Requester requester) {
         return share.bound(requester);
+    }
+
+    @Override
+    public Deadline deadline() {
+        return share.deadline();
     }
 
     @Override

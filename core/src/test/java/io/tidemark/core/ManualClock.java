@@ -8,6 +8,12 @@ import java.util.random.RandomGenerator;
 /** Time passes only when a test moves it, or someone waits. */
 final class ManualClock implements Scheduler {
     long nowNanos;
+    Deadline deadline = Deadline.NONE;
+
+    @Override
+    public Deadline deadline() {
+        return deadline;
+    }
 
     @Override
     public long nowMillis() {

@@ -1,5 +1,6 @@
 package io.tidemark.engine.isolation;
 
+import io.tidemark.core.Deadline;
 import io.tidemark.core.Heap;
 import io.tidemark.core.Scheduler;
 import java.time.Duration;
@@ -28,6 +29,16 @@ public final class YieldingScheduler implements Scheduler {
         this.inner = inner;
         this.mostShareOfTime = mostShareOfTime;
         this.stopped = new BusyShare(inner.nanoTime());
+    }
+
+    @Override
+    public Deadline deadline() {
+        return inner.deadline();
+    }
+
+    @Override
+    public <T> T forAll(Supplier<T> begin) {
+        return inner.forAll(begin);
     }
 
     @Override

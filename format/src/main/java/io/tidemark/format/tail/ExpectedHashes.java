@@ -26,7 +26,7 @@ final class ExpectedHashes {
 
     synchronized void expect(KeysRef keys, Function<KeysRef, long[]> source) {
         if (keys.count() <= MOST_KEYS && !has(keys)) {
-            reads.put(keys, scheduler.fork(() -> source.apply(keys)));
+            reads.put(keys, scheduler.forAll(() -> scheduler.fork(() -> source.apply(keys))));
         }
     }
 

@@ -42,7 +42,7 @@ final class SharedLoads {
         if (mine) {
             run(table, round, load);
         }
-        return scheduler.await(round.loaded);
+        return scheduler.awaitWhileWanted(round.loaded);
     }
 
     private void run(String table, Round round, Function<Boolean, TableLoader.Loaded> load) {
@@ -53,7 +53,7 @@ final class SharedLoads {
             synchronized (this) {
                 round.begun = true;
             }
-            TableLoader.Loaded loaded = load.apply(round.previous != null);
+            TableLoader.Loaded loaded = scheduler.forAll(() -> load.apply(round.previous != null));
             forget(table, round);
             round.loaded.complete(loaded);
         } catch (RuntimeException | Error e) {

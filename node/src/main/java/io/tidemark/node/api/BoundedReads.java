@@ -13,10 +13,9 @@ public final class BoundedReads {
     private static final Set<Lane> OF_READS = Set.of(Lane.LOOKUP, Lane.SCAN, Lane.CATALOG);
 
     private record Reader(Exchange exchange) implements Requester {
-        /** Once bytes have gone out, a failed write tells that the caller has left. */
         @Override
         public boolean isWaiting() {
-            return exchange.replyHasBegun() || exchange.clientWaiting();
+            return exchange.clientMayBeWaiting();
         }
 
         @Override

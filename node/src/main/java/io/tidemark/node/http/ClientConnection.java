@@ -58,6 +58,13 @@ final class ClientConnection {
                 headers.put(HttpFields.CONNECTION_CLOSE);
                 super.prepareResponse(headers);
             }
+
+            /** The reply's head may have gone out before the look. */
+            @Override
+            public void succeeded() {
+                request.getConnectionMetaData().getConnection().getEndPoint().shutdownOutput();
+                super.succeeded();
+            }
         });
     }
 }

@@ -165,6 +165,12 @@ public final class Exchange {
         return !reply.wasPreempted() && ClientConnection.isOpen(request);
     }
 
+    /** As {@link #clientWaiting}, but it loses nothing, and so cannot tell until the body has been read. Any thread may call it. */
+    public boolean clientMayBeWaiting() {
+        boolean hasBody = request.getLength() > 0 || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING);
+        return !reply.wasPreempted() && ((hasBody && !body.hasEnded()) || ClientConnection.isOpen(request));
+    }
+
     /** Whether the request came so long after its connection was opened that its client may have given up and gone on. */
     public boolean heldUp() {
         return ClientConnection.heldUp(request);

@@ -12,6 +12,7 @@ final class RequestBody extends InputStream {
     private final InputStream source;
     private final Admission.Ticket ticket;
     private long bytesRead;
+    private volatile boolean ended;
     private @Nullable TidemarkException failure;
 
     RequestBody(InputStream source, Admission.Ticket ticket) {
@@ -31,6 +32,7 @@ final class RequestBody extends InputStream {
             try {
                 int count = ticket.pace.transfer(() -> source.read(target, offset, length));
                 bytesRead += Math.max(count, 0);
+                ended = count < 0;
                 ticket.allowBody(bytesRead);
                 return count;
             } catch (IOException e) {
@@ -47,6 +49,10 @@ final class RequestBody extends InputStream {
         return statedLength < 0 || statedLength >= Integer.MAX_VALUE
                 ? readAllBytes()
                 : readNBytes((int) statedLength + 1);
+    }
+
+    boolean hasEnded() {
+        return ended;
     }
 
     void discardRest() {

@@ -290,7 +290,8 @@ public final class Timeline {
         }
         failedNanos = null;
         try {
-            Head end = findEnd(head, overtaking);
+            // Others share it, so it does not end with this thread's request.
+            Head end = scheduler.forAll(() -> findEnd(head, overtaking));
             tryingSinceNanos = null;
             confirmation.complete(end);
         } catch (RuntimeException | Error e) {

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.worker;
 
+import io.tidemark.core.Deadline;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Heap;
 import io.tidemark.core.NoRoomException;
@@ -29,6 +30,16 @@ record OneAtATime(Scheduler inner) implements Scheduler {
     @Override
     public <A, B> List<B> map(List<A> inputs, int parallelism, Function<? super A, ? extends B> function) {
         return inner.map(inputs, 1, function);
+    }
+
+    @Override
+    public Deadline deadline() {
+        return inner.deadline();
+    }
+
+    @Override
+    public <T> T forAll(Supplier<T> begin) {
+        return inner.forAll(begin);
     }
 
     @Override
