@@ -52,10 +52,10 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.KnownFolder;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.store.RememberedStore;
 import io.tidemark.store.Reserve;
 import io.tidemark.store.Restarts;
 import io.tidemark.store.StoreProbe;
+import io.tidemark.store.Stores;
 import io.tidemark.store.cache.DiskCache;
 import io.tidemark.store.cache.LastReads;
 import io.tidemark.store.wrapper.CountingStore;
@@ -154,8 +154,9 @@ public final class Node implements AutoCloseable {
         CompletableFuture<Settings> parsing = scheduler.fork(options::settings);
         CompletableFuture<HttpTransport> connecting = scheduler.fork(() -> new HttpTransport(security));
         stops.push(() -> connecting.thenAccept(HttpTransport::close));
-        CompletableFuture<ClusterStore> opening =
-                scheduler.fork(() -> KnownFolder.open(options.storeConfig(), options.dir));
+        Supplier<ClusterStore> open = () -> KnownFolder.open(
+                options.storeConfig(), options.dir, options.role.serves() ? Stores::open : Stores::openOnUse);
+        CompletableFuture<ClusterStore> opening = scheduler.fork(open::get);
         stops.push(() -> opening.thenAccept(ClusterStore::close));
         NodeMetrics metrics = new NodeMetrics();
         stops.push(metrics::close);
@@ -172,17 +173,20 @@ public final class Node implements AutoCloseable {
 
         StoreWait storeWait = new StoreWait(scheduler, http::explainStart);
         ClusterStore cluster = storeWait.retrying(() -> scheduler.await(opening), () -> {
-            ClusterStore opened = KnownFolder.open(options.storeConfig(), options.dir);
+            ClusterStore opened = open.get();
             stops.push(opened::close);
             return opened;
         });
         storeWait.until(() -> BackupPlace.refuseToRunOn(cluster));
-        storeWait.until(() -> cluster.acquire(() -> options.role.serves()
-                ? new Eras(cluster, scheduler).recollectionIn(options.notesDir())
-                : RememberedStore.NOT_KEPT));
         AtomicReference<BooleanSupplier> hasAServer = new AtomicReference<>(() -> false);
-        cluster.keepRenewing(() -> options.role.serves()
-                || !Objects.requireNonNull(hasAServer.get()).getAsBoolean());
+        if (options.role.serves()) {
+            storeWait.until(
+                    () -> cluster.acquire(() -> new Eras(cluster, scheduler).recollectionIn(options.notesDir())));
+            cluster.keepRenewing();
+        } else {
+            storeWait.until(cluster::acquireOnUse);
+            cluster.keepWatching(() -> Objects.requireNonNull(hasAServer.get()).getAsBoolean());
+        }
         Reserve reserve = new Reserve(cluster, scheduler);
         storeWait.until(() -> {
             try {

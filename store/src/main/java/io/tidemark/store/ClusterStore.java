@@ -61,7 +61,7 @@ public final class ClusterStore implements ObjectStore {
     private final List<WatchedStore> holdingTables;
     private final WatchedStore main;
     private final WatchedStore log;
-    private final StoreHealth health;
+    private final ClusterHealth health;
     private final ImportSources imports;
     private final Set<String> ingestHosts;
 
@@ -154,29 +154,43 @@ public final class ClusterStore implements ObjectStore {
     }
 
     /**
-     * So that no request of a node waits for a renewal.
-     *
-     * @param idleStoresToo false for a worker that has a server. It asks only the stores that it uses, or such requests would number workers times stores.
+     * For a worker, in place of {@link #acquire}. As a rule it asks only the stores that it uses, and checks each at its first use,
+     * or such requests would number workers times stores.
      */
-    public void keepRenewing(BooleanSupplier idleStoresToo) {
-        tenancies.keepRenewing(idleStoresToo);
-        if (health.hasFurtherStores()) {
-            watchFurtherStores(idleStoresToo);
+    public void acquireOnUse() {
+        health.leaveIdleStores();
+        tenancies.consult(() -> RememberedStore.NOT_KEPT);
+        if (!tenancies.acquireOnUse()) {
+            checkFurtherStores();
+            acquire(() -> RememberedStore.NOT_KEPT);
+        } else if (health.hasFurtherStores()) {
+            retirements.renew();
         }
     }
 
-    private void watchFurtherStores(BooleanSupplier idleOnesToo) {
-        scheduler.after(Tenancy.RENEWAL_INTERVAL, () -> {
-            if (!closed) {
-                watchFurtherStores(idleOnesToo);
-                // If it fails, a request reads for itself, and reports what it meets.
-                scheduler.start(retirements::renew);
-                if (idleOnesToo.getAsBoolean()) {
-                    // That has them looked at.
-                    health.troubles();
+    /** For a server, so that none of its requests waits for a renewal. */
+    public void keepRenewing() {
+        tenancies.keepRenewing();
+        watchFurtherStores();
+    }
+
+    /** For a worker. */
+    public void keepWatching(BooleanSupplier hasAServer) {
+        tenancies.watchForBids(() -> !hasAServer.getAsBoolean());
+        watchFurtherStores();
+    }
+
+    private void watchFurtherStores() {
+        if (health.hasFurtherStores()) {
+            scheduler.after(Tenancy.RENEWAL_INTERVAL, () -> {
+                if (!closed) {
+                    watchFurtherStores();
+                    // If it fails, a request reads for itself, and reports what it meets.
+                    scheduler.start(retirements::renew);
+                    health.lookAtIdleStores();
                 }
-            }
-        });
+            });
+        }
     }
 
     /** Gives up a data or upload store that is lost, and returns once no node uses it. The endpoint may be left out. */

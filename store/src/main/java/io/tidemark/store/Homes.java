@@ -48,6 +48,12 @@ final class Homes {
                 && layout().orElseThrow().addresses().equals(config.addresses());
     }
 
+    /** Whether a node has passed the checks of a start with these very addresses. Makes no request. */
+    boolean isSettledExactlyOn(StoreConfig config) {
+        return newest.filter(home -> home.main().equals(main.fullAddress())).isPresent()
+                && layout().orElseThrow().addresses().equals(config.addresses());
+    }
+
     void requireLayout(StoreConfig config) {
         layout().filter(last -> !last.hasSameStoresAs(config)).ifPresent(last -> {
             throw ErrorCode.INVALID.error("Cannot open " + main.address() + " with " + LayoutDescriptor.describe(config)

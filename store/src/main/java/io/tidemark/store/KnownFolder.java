@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,8 +27,13 @@ public final class KnownFolder {
 
     /** As {@link Stores#open}, but takes no other cluster for the one that the node with this {@code dir} has served there. */
     public static ClusterStore open(StoreConfig config, @Nullable Path dir) {
+        return open(config, dir, Stores::open);
+    }
+
+    public static ClusterStore open(
+            StoreConfig config, @Nullable Path dir, Function<StoreConfig, ClusterStore> opener) {
         if (dir == null || !Locations.isFileUri(config.main().toString())) {
-            return Stores.open(config);
+            return opener.apply(config);
         }
         ObjectStore folder = Stores.openPlain(config.main());
         ObjectStore notes = new FolderStore(dir);
@@ -40,7 +46,7 @@ public final class KnownFolder {
                     "the cluster that this node served there is gone",
                     " To start or join another cluster there, delete " + dir.resolve(NOTE) + ".");
         }
-        ClusterStore cluster = Stores.open(served ? config.existing() : config);
+        ClusterStore cluster = opener.apply(served ? config.existing() : config);
         try {
             if (!served) {
                 String claim = HexFormat.of().formatHex(cluster.get(FolderPresence.CLAIM));

@@ -19,9 +19,12 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -69,10 +72,11 @@ final class LayoutDescriptor {
 
     private LayoutDescriptor() {}
 
-    /** Returns the cluster's layout, and records the wanted one if there is none yet. Data and upload stores are left to {@link #checkClaim}. */
+    /** Returns the cluster's layout, and records the wanted one if there is none yet. Data and upload stores are left to {@link #claimCheck}. */
     static StoreConfig establish(StoreConfig wanted, Function<URI, ObjectStore> stores, Scheduler scheduler) {
         ObjectStore main = stores.apply(wanted.main());
-        if (!hasDescriptor(main)) {
+        Optional<StoreConfig> found = find(wanted.main(), main);
+        if (found.isEmpty()) {
             requireUnused(wanted, stores);
             if (wanted.mustExist()) {
                 throw FolderPresence.away(wanted.main().toString(), "its " + DESCRIPTOR + " is missing");
@@ -85,7 +89,7 @@ final class LayoutDescriptor {
             checkClaims(wanted, stores, true, address -> true);
             main.putIfAbsent(DESCRIPTOR, encode(wanted));
         }
-        StoreConfig recorded = decode(wanted.main(), main);
+        StoreConfig recorded = found.orElseGet(() -> decode(wanted.main(), main));
         if (differs(wanted, recorded)) {
             new Relocation(wanted, stores, scheduler).carryOut(recorded);
             main.put(DESCRIPTOR, encode(wanted));
@@ -158,12 +162,22 @@ final class LayoutDescriptor {
         }
     }
 
-    static void checkClaim(StoreConfig config, Function<URI, ObjectStore> stores, URI address) {
-        checkClaims(config, stores, false, address::equals);
+    /** Checks the claim of the store that it is given. It reads the main store's only until it has it. */
+    static Consumer<URI> claimCheck(StoreConfig config, Function<URI, ObjectStore> stores) {
+        AtomicReference<@Nullable String> known = new AtomicReference<>();
+        return address -> {
+            String clusterId = Objects.requireNonNullElseGet(known.get(), () -> clusterIdOf(config, stores));
+            known.set(clusterId);
+            checkClaims(clusterId, config, stores, false, address::equals);
+        };
     }
 
     private static void checkClaims(
             StoreConfig config, Function<URI, ObjectStore> stores, boolean claim, Predicate<URI> included) {
+        checkClaims(clusterIdOf(config, stores), config, stores, claim, included);
+    }
+
+    private static String clusterIdOf(StoreConfig config, Function<URI, ObjectStore> stores) {
         String mainClaim =
                 load(stores.apply(config.main()), CLAIM, CLAIM_FORMAT).orElseThrow(() -> emptied(config.main()));
         if (!mainClaim.endsWith(" main")) {
@@ -171,7 +185,15 @@ final class LayoutDescriptor {
                     "Cannot open " + config.main()
                             + ": it is a log, data or upload store of a cluster. Give the address of that cluster's main store.");
         }
-        String clusterId = mainClaim.substring(0, mainClaim.indexOf(' '));
+        return mainClaim.substring(0, mainClaim.indexOf(' '));
+    }
+
+    private static void checkClaims(
+            String clusterId,
+            StoreConfig config,
+            Function<URI, ObjectStore> stores,
+            boolean claim,
+            Predicate<URI> included) {
         List<URI> addresses = config.addresses();
         for (int i = 1; i < addresses.size(); i++) {
             URI address = addresses.get(i);
@@ -235,13 +257,17 @@ final class LayoutDescriptor {
     }
 
     static StoreConfig decode(URI address, ObjectStore main) {
-        String json = load(main, DESCRIPTOR, DESCRIPTOR_FORMAT, WITH_UPLOADS_FORMAT)
-                .orElseThrow(() -> new MissingObjectException(main.uriOf(DESCRIPTOR)));
-        try {
-            return JSON.readValue(json, Stored.class).at(address);
-        } catch (IOException e) {
-            throw new DamagedObjectException(main.uriOf(DESCRIPTOR), "it is not a store layout", e);
-        }
+        return find(address, main).orElseThrow(() -> new MissingObjectException(main.uriOf(DESCRIPTOR)));
+    }
+
+    private static Optional<StoreConfig> find(URI address, ObjectStore main) {
+        return load(main, DESCRIPTOR, DESCRIPTOR_FORMAT, WITH_UPLOADS_FORMAT).map(json -> {
+            try {
+                return JSON.readValue(json, Stored.class).at(address);
+            } catch (IOException e) {
+                throw new DamagedObjectException(main.uriOf(DESCRIPTOR), "it is not a store layout", e);
+            }
+        });
     }
 
     static String describe(StoreConfig config) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -31,7 +32,13 @@ public final class Stores {
         Map<URI, ObjectStore> opened = new ConcurrentHashMap<>();
         Function<URI, ObjectStore> stores = address -> opened.computeIfAbsent(address, Stores::openPlain);
         try {
-            ClusterStore cluster = joined(establish(config, stores, scheduler), stores, new SystemScheduler());
+            StoreConfig layout = establish(config, stores, scheduler);
+            Consumer<URI> checkClaim = LayoutDescriptor.claimCheck(layout, stores);
+            if (layout.addresses().stream().anyMatch(layout::mayBeAway)) {
+                // Or each of the checks, which run side by side, would read the main store's claim.
+                checkClaim.accept(layout.main());
+            }
+            ClusterStore cluster = new ClusterStore(layout, stores, checkClaim);
             try {
                 cluster.checkFurtherStores();
             } catch (RuntimeException e) {
@@ -45,12 +52,20 @@ public final class Stores {
         }
     }
 
-    /** Looks at no data or upload store before its first use, so that whatever is at a lost one's address cannot stop it. */
+    /** Whatever is at a lost store's address cannot stop it. */
     public static ClusterStore openToRetire(URI main) {
+        return openOnUse(StoreConfig.of(main).existing());
+    }
+
+    /** As {@link #open}, but looks at no data or upload store before its first use. */
+    public static ClusterStore openOnUse(StoreConfig config) {
         Map<URI, ObjectStore> opened = new ConcurrentHashMap<>();
         Function<URI, ObjectStore> stores = address -> opened.computeIfAbsent(address, Stores::openPlain);
         try (SystemScheduler scheduler = new SystemScheduler()) {
-            return joined(establish(StoreConfig.of(main).existing(), stores, scheduler), stores, new SystemScheduler());
+            return joined(establish(config, stores, scheduler), stores, new SystemScheduler());
+        } catch (RuntimeException e) {
+            opened.values().forEach(ObjectStore::close);
+            throw e;
         }
     }
 
@@ -63,9 +78,7 @@ public final class Stores {
         Function<URI, ObjectStore> stores = address -> opened.computeIfAbsent(address, Stores::openPlain);
         try {
             StoreConfig layout = LayoutDescriptor.decode(main, stores.apply(main));
-            return new Tenancies(
-                            layout, stores, address -> LayoutDescriptor.checkClaim(layout, stores, address), scheduler)
-                    .takeOver();
+            return new Tenancies(layout, stores, LayoutDescriptor.claimCheck(layout, stores), scheduler).takeOver();
         } finally {
             opened.values().forEach(ObjectStore::close);
         }
@@ -75,7 +88,7 @@ public final class Stores {
     public static ObjectStore openMainAlone(URI address) {
         ObjectStore main = openPlain(address);
         try {
-            LayoutDescriptor.checkClaim(StoreConfig.of(address), any -> main, address);
+            LayoutDescriptor.claimCheck(StoreConfig.of(address), any -> main).accept(address);
             return main;
         } catch (RuntimeException e) {
             main.close();
@@ -96,8 +109,7 @@ public final class Stores {
 
     /** Makes no request. Closing it closes the stores and the scheduler. */
     public static ClusterStore joined(StoreConfig layout, Function<URI, ObjectStore> stores, Scheduler scheduler) {
-        return new ClusterStore(
-                layout, stores, address -> LayoutDescriptor.checkClaim(layout, stores, address), scheduler);
+        return new ClusterStore(layout, stores, LayoutDescriptor.claimCheck(layout, stores), scheduler);
     }
 
     /** An allowed place, at the endpoint that its files would be imported from, and encrypted as the cluster's store is there. */

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
 final class Tenancies {
     private static final Logger LOG = LoggerFactory.getLogger(Tenancies.class);
     private static final Duration WAIT_FOR_A_DOUBTFUL_STORE = Duration.ofSeconds(3);
+    /** A bid waits for three renewals, so a worker alone sees any bid for one of four stores, and any for all of them. */
+    private static final int STORES_WATCHED_AT_A_TIME = 2;
+
     private static final Set<RequestKind> CHANGES =
             Set.of(RequestKind.PUT, RequestKind.PUT_IF_ABSENT, RequestKind.UPLOAD, RequestKind.DELETE);
 
@@ -98,6 +102,24 @@ final class Tenancies {
         }
     }
 
+    /**
+     * For a worker, which leaves each data and upload store until it first changes it. Returns false if it must {@link #acquire}
+     * them now: as the first node with these addresses, or on a folder, whose identity is that of a machine's boot.
+     */
+    boolean acquireOnUse() {
+        StorePlace main = new StorePlace(config.main(), stores.apply(config.main()), scheduler);
+        if (main.isFolder() || byAddress.isEmpty() || !new Homes(main).isSettledExactlyOn(config)) {
+            return false;
+        }
+        enforced = true;
+        StorePlace.Main here = main.asMain();
+        byAddress.values().forEach(tenancy -> tenancy.expect(here));
+        if (config.log() != null) {
+            Objects.requireNonNull(byAddress.get(config.log())).require();
+        }
+        return true;
+    }
+
     /** For a node, before {@link #acquire}. It is asked only where the stores cannot tell an original from its copy. */
     void consult(Supplier<RememberedStore> remembered) {
         byAddress.values().forEach(tenancy -> tenancy.consult(remembered));
@@ -150,8 +172,35 @@ final class Tenancies {
     }
 
     /** So that no commit waits for a renewal, and bids are turned down while a cluster is idle or has older servers. */
-    void keepRenewing(BooleanSupplier wanted) {
-        byAddress.forEach((address, tenancy) -> renewSoon(address, tenancy, wanted));
+    void keepRenewing() {
+        byAddress.forEach(this::renewSoon);
+    }
+
+    /** For a worker, which turns bids down while it has no server to do so. It looks at a few stores at a time, in turn. */
+    void watchForBids(BooleanSupplier alone) {
+        if (!byAddress.isEmpty()) {
+            watchSoon(alone, scheduler.random().nextInt(byAddress.size()));
+        }
+    }
+
+    private void watchSoon(BooleanSupplier alone, int first) {
+        scheduler.after(Tenancy.RENEWAL_INTERVAL, () -> {
+            List<Tenancy> all = List.copyOf(inUse().values());
+            if (ended || all.isEmpty() || reportsLoss(all)) {
+                return;
+            }
+            int watched = alone.getAsBoolean() ? Math.min(STORES_WATCHED_AT_A_TIME, all.size()) : 0;
+            watchSoon(alone, (first + watched) % all.size());
+            for (int i = 0; i < watched; i++) {
+                Tenancy looked = all.get((first + i) % all.size());
+                scheduler.start(() -> {
+                    // A newcomer bids for all its stores at once.
+                    if (tryToRenew(looked)) {
+                        all.forEach(other -> scheduler.start(() -> tryToRenew(other)));
+                    }
+                });
+            }
+        });
     }
 
     /** Whatever is at that address from now on is none of the cluster's business. */
@@ -177,21 +226,34 @@ final class Tenancies {
         return store instanceof Guarded guarded ? guarded.plain() : store;
     }
 
-    private void renewSoon(URI address, Tenancy tenancy, BooleanSupplier wanted) {
+    private void renewSoon(URI address, Tenancy tenancy) {
         scheduler.after(Tenancy.RENEWAL_INTERVAL, () -> {
             if (ended || retired.contains(address)) {
                 return;
             }
-            try {
-                if (wanted.getAsBoolean()) {
-                    tenancy.renew();
-                }
-            } catch (RuntimeException e) {
-                // The next change tries for itself, and reports what it meets.
-                LOG.debug("Cannot check who owns a store: {}", e.getMessage());
+            tryToRenew(tenancy);
+            if (!reportsLoss(List.of(tenancy))) {
+                renewSoon(address, tenancy);
             }
-            tenancy.loss().ifPresentOrElse(why -> LOG.error("{}", why), () -> renewSoon(address, tenancy, wanted));
         });
+    }
+
+    /** Returns whether it turned a bid down. */
+    private static boolean tryToRenew(Tenancy tenancy) {
+        try {
+            return tenancy.renew();
+        } catch (RuntimeException e) {
+            // The next change tries for itself, and reports what it meets.
+            LOG.debug("Cannot check who owns a store: {}", e.getMessage());
+            return false;
+        }
+    }
+
+    private static boolean reportsLoss(List<Tenancy> tenancies) {
+        Optional<String> loss =
+                tenancies.stream().flatMap(tenancy -> tenancy.loss().stream()).findFirst();
+        loss.ifPresent(why -> LOG.error("{}", why));
+        return loss.isPresent();
     }
 
     private void requireNoLoss() {

@@ -43,6 +43,7 @@ final class Tenancy {
     private volatile @Nullable Lease lease;
     private volatile @Nullable String loss;
     private volatile boolean offered;
+    private volatile StorePlace.@Nullable Main expected;
     private volatile Supplier<RememberedStore> remembered = () -> RememberedStore.NONE;
 
     Tenancy(StorePlace main, StorePlace further, Runnable checkClaim, Scheduler scheduler) {
@@ -67,6 +68,11 @@ final class Tenancy {
         remembered = ofThisNode;
     }
 
+    /** Another node has probably acquired the store for this main store. Then its record is all that this one reads. */
+    void expect(StorePlace.Main owner) {
+        expected = owner;
+    }
+
     /** Throws {@code invalid} if the store is another main store's. */
     void require() {
         Lease held = lease;
@@ -75,16 +81,41 @@ final class Tenancy {
         }
     }
 
-    void renew() {
+    /** Returns whether it turned a bid down. */
+    boolean renew() {
         Lease held = lease;
-        Owner known = held != null ? held.owner() : acquire();
-        while (true) {
+        if (held != null) {
+            return renew(held.owner(), held.newest());
+        }
+        StorePlace.Main here = expected;
+        if (here != null) {
             long startNanos = scheduler.nanoTime();
             List<ObjectInfo> listed = records.list();
             Optional<ObjectInfo> newest = listed.stream().findFirst();
-            if (newest.isPresent() && held != null && held.newest().equals(newest)) {
-                lease = new Lease(held.owner(), newest, startNanos);
-                return;
+            Optional<Owner> last = newest.map(records::read);
+            Optional<Owner> owner = last.filter(Owner::settled)
+                    .or(() -> records.owner(listed))
+                    .filter(settled -> settled.main().equals(here));
+            if (owner.isPresent() && owner.equals(last)) {
+                lease = new Lease(owner.get(), newest, startNanos);
+                return false;
+            }
+            if (owner.isPresent()) {
+                return renew(owner.get(), Optional.empty());
+            }
+        }
+        return renew(acquire(), Optional.empty());
+    }
+
+    /** @param lastSeen the newest record at the last renewal */
+    private boolean renew(Owner known, Optional<ObjectInfo> lastSeen) {
+        for (boolean objected = false; ; objected = true) {
+            long startNanos = scheduler.nanoTime();
+            List<ObjectInfo> listed = records.list();
+            Optional<ObjectInfo> newest = listed.stream().findFirst();
+            if (newest.isPresent() && lastSeen.equals(newest)) {
+                lease = new Lease(known, newest, startNanos);
+                return objected;
             }
             Owner owner = records.owner(listed).orElse(known);
             if (!owner.main().equals(known.main()) && !isOwn(owner)) {
@@ -95,7 +126,7 @@ final class Tenancy {
                     .filter(last -> last.equals(owner) || isSoonSeenToBeOwn(last))
                     .isPresent()) {
                 lease = new Lease(owner, newest, startNanos);
-                return;
+                return objected;
             }
             if (listed.isEmpty()) {
                 // What went to a blank disk would be missing once the right one is back.

@@ -25,9 +25,8 @@ public final class ServerDirectory {
         store.delete(List.of(location(url)));
     }
 
-    /** Includes servers that died without leaving. */
+    /** Includes servers that have died without leaving, until another has missed them for a while. */
     public List<String> urls() {
-
         return store.list(FOLDER, Integer.MAX_VALUE).stream()
                 .map(entry -> new String(
                         HexFormat.of().parseHex(entry.location().substring(FOLDER.length())), StandardCharsets.UTF_8))

@@ -24,6 +24,7 @@ public final class Heartbeats implements AutoCloseable {
     private final ServerDirectory directory;
     private final StoreLevel storeLevel;
     private final Lifetime lifetime;
+    private final SilentServers silent = new SilentServers();
     private volatile List<String> listed = List.of();
 
     public Heartbeats(Roster roster, HttpTransport transport, Scheduler scheduler, ObjectStore store) {
@@ -69,6 +70,9 @@ public final class Heartbeats implements AutoCloseable {
         lifetime.repeat("Greeting servers", INTERVAL, () -> {
             roster.review();
             greet();
+            silent.afterARound(listed, roster.liveServers()).stream()
+                    .filter(url -> !roster.isOwn(url))
+                    .forEach(url -> scheduler.start(() -> lifetime.attempt("Forgetting " + url, () -> forget(url))));
         });
     }
 
@@ -84,6 +88,12 @@ public final class Heartbeats implements AutoCloseable {
             }
             route.action().handle(exchange);
         });
+    }
+
+    /** If it is alive after all, it enters itself again, and the workers that it answers stay with it meanwhile. */
+    private void forget(String url) {
+        directory.remove(url);
+        findServers();
     }
 
     private void findServers() {

@@ -111,6 +111,10 @@ public final class Roster implements Membership {
         review();
     }
 
+    boolean isOwn(String serverUrl) {
+        return serverUrl.equals(own.serverUrl());
+    }
+
     int ownLevel() {
         return own.level();
     }

@@ -161,10 +161,15 @@ public final class Machine {
         }
         process.launch(() -> {
             if (plain instanceof ClusterStore several) {
-                while (!Client.succeeds(() -> several.acquire(() -> RememberedStore.NONE))) {
+                while (!Client.succeeds(
+                        workerSlots == 0 ? () -> several.acquire(() -> RememberedStore.NONE) : several::acquireOnUse)) {
                     node.scheduler().sleep(START_RETRY);
                 }
-                several.keepRenewing(() -> workerSlots == 0 || !proofs.hasAServer());
+                if (workerSlots == 0) {
+                    several.keepRenewing();
+                } else {
+                    several.keepWatching(proofs::hasAServer);
+                }
             }
             while (!Client.succeeds(start)) {
                 node.scheduler().sleep(START_RETRY);

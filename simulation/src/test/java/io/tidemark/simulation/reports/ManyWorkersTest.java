@@ -13,9 +13,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ManyWorkersTest {
     private static final int ROWS_PER_FILE = 64;
@@ -47,21 +50,30 @@ class ManyWorkersTest {
         assertThat(ofMany.stream().map(Call::from).distinct().count()).isBetween(8L, 12L);
     }
 
-    @Test
-    void anIdleWorkerAsksNoMoreOfManyStoresThanOfFew() {
-        assertThat(requestsInAnIdleMinute(12)).isLessThan(requestsInAnIdleMinute(2) * 5 / 4);
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anIdleWorkerAsksNoMoreOfManyStoresThanOfFew(boolean hasAServer) {
+        assertThat(requestsInAnIdleMinute(12, hasAServer)).isLessThan(requestsInAnIdleMinute(2, hasAServer) * 5 / 4);
     }
 
-    private static long requestsInAnIdleMinute(int dataStores) {
+    private static long requestsInAnIdleMinute(int dataStores, boolean hasAServer) {
         Cluster cluster = newCluster();
         cluster.addStores(dataStores, 0);
+        AtomicLong requests = new AtomicLong();
         List<Call> calls = new ArrayList<>();
         Story.tell(cluster, 1, story -> {
             story.client.process().sleep(Duration.ofSeconds(20));
+            if (!hasAServer) {
+                cluster.servers().getFirst().crash();
+            }
             collectWorkersCalls(story, calls);
             story.client.process().sleep(Duration.ofMinutes(1));
+            requests.set(count(calls, TO_THE_STORE));
+            if (!hasAServer) {
+                cluster.servers().getFirst().restart();
+            }
         });
-        return count(calls, TO_THE_STORE);
+        return requests.get();
     }
 
     /** Of the workers. */

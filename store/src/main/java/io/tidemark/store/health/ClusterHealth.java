@@ -46,6 +46,7 @@ public final class ClusterHealth implements StoreHealth {
     private final Function<String, ObjectStore> named;
     private final Function<String, ObjectStore> holder;
     private final Runnable learnOfRetirements;
+    private volatile boolean looksAtIdleStores = true;
 
     /**
      * @param groups the stores among which a name chooses
@@ -73,6 +74,17 @@ public final class ClusterHealth implements StoreHealth {
                             && groups.stream()
                                     .anyMatch(group -> group.contains(member.store) && group.contains(other.store)))
                     .forEach(member.peers::add);
+        }
+    }
+
+    /** From now on it judges a store only by the requests that the process has for it. */
+    public void leaveIdleStores() {
+        looksAtIdleStores = false;
+    }
+
+    public void lookAtIdleStores() {
+        if (looksAtIdleStores) {
+            troubles();
         }
     }
 
@@ -310,7 +322,7 @@ public final class ClusterHealth implements StoreHealth {
         }
 
         synchronized Optional<StoreTrouble> trouble() {
-            store.presence().ifPresent(Presence::look);
+            store.presence().filter(any -> looksAtIdleStores).ifPresent(Presence::look);
             Optional<StoreTrouble> now = store.presence()
                     .filter(Presence::hasLasted)
                     .flatMap(Presence::absence)

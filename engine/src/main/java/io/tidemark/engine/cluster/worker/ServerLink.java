@@ -43,6 +43,7 @@ final class ServerLink {
     private final boolean besideServer;
     private long sequence;
     private volatile boolean listed = true;
+    private volatile boolean answers;
 
     ServerLink(
             NodeContext node,
@@ -70,8 +71,9 @@ final class ServerLink {
         return this;
     }
 
+    /** A server that answers has been taken for dead by one that is cut off from it. */
     boolean retireUnlessIn(List<String> urls) {
-        listed = urls.contains(url);
+        listed &= answers || urls.contains(url);
         return !listed;
     }
 
@@ -110,6 +112,7 @@ final class ServerLink {
                 worker, sequence++, Math.clamp(slots - othersBusy, 1, slots), new TreeSet<>(unreported), urlForPeers);
         try {
             Message.Assignments reply = poll.send(node.transport(), url, CALL_TIMEOUT, Message.Assignments.class);
+            answers = true;
             lanes.heed(url, besideServer, reply);
             if (reply.peers() != null) {
                 node.pieces().notePresent(reply.peers());
@@ -119,6 +122,7 @@ final class ServerLink {
                 lanes.start(assignment.lane(), () -> runAndReport(assignment));
             }
         } catch (TidemarkException unreachable) {
+            answers = false;
             lifetime.pause(RETRY_PAUSE);
         }
     }

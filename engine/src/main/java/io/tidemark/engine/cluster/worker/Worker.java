@@ -13,12 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 
 /** Runs tasks for every server in the store's directory. It keeps no durable state and does not follow any log. */
 public final class Worker implements AutoCloseable {
     private static final Duration DIRECTORY_INTERVAL = Duration.ofSeconds(10);
-    private static final Duration EMPTY_DIRECTORY_INTERVAL = Duration.ofMillis(200);
+    private static final Duration EMPTY_DIRECTORY_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration FIRST_DIRECTORY_INTERVAL = Duration.ofMillis(200);
     /** Nobody tells a worker that a build has ended. One that only paused reads its pieces from the store. */
     private static final Duration PIECE_IDLE_TIME = Duration.ofMinutes(1);
 
@@ -52,12 +54,17 @@ public final class Worker implements AutoCloseable {
 
     public void start() {
         long startNanos = node.scheduler().nanoTime();
-        lifetime.repeatWhile(() -> !stopping, "Finding servers", EMPTY_DIRECTORY_INTERVAL, () -> {
+        AtomicLong servedNanos = new AtomicLong(startNanos);
+        lifetime.repeatWhile(() -> !stopping, "Finding servers", FIRST_DIRECTORY_INTERVAL, () -> {
             findServers();
-            // Servers that start together with this worker should not wait a whole interval for it.
-            Duration age = node.scheduler().since(startNanos);
-            if (!links.isEmpty()) {
+            // Servers that start together with this worker, or restart, should not wait a whole interval for it.
+            if (links.isEmpty()) {
+                Duration alone = node.scheduler().since(servedNanos.get());
+                lifetime.pause(Collections.min(List.of(alone.dividedBy(16), EMPTY_DIRECTORY_INTERVAL)));
+            } else {
+                Duration age = node.scheduler().since(startNanos);
                 lifetime.pause(Collections.min(List.of(age.dividedBy(4), DIRECTORY_INTERVAL)));
+                servedNanos.set(node.scheduler().nanoTime());
             }
         });
         lifetime.repeat("Forgetting copies of indexes", PIECE_IDLE_TIME, () -> {
