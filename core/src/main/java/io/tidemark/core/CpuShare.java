@@ -215,7 +215,7 @@ final class CpuShare {
 
         Request(Requester requester) {
             this.requester = requester;
-            this.deadline = new Deadline(scheduler::nanoTime, requester::isWaiting);
+            this.deadline = new Deadline(scheduler::nanoTime, requester);
         }
 
         /** The step that uses up the free time is free too: it may have loaded something for all requests. */

@@ -1,25 +1,25 @@
 package io.tidemark.core;
 
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * When a request's work must end: once its caller has left, or once it has stood in line for a minute in all. A scan may rightly
- * take hours, so time spent on work does not count, and the minute begins again whenever the request gets on. All the threads of a
+ * When a request's work must end: once its caller has left, or once it has stood in line for too long in all. A scan may rightly
+ * take hours, so time spent on work does not count, and the count begins again whenever the request gets on. All the threads of a
  * request share it. {@link Scheduler} has the waits that obey it.
  */
 public final class Deadline {
     /** Of background work, and of work that several requests share. It never passes. */
     public static final Deadline NONE = new Deadline(() -> 0, () -> true);
 
+    /** For a read. */
     public static final Duration LONGEST_IN_LINE = Duration.ofMinutes(1);
 
     /** A look for the caller takes a call to the system. */
     static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
 
     private final LongSupplier nanoTime;
-    private final BooleanSupplier callerWaits;
+    private final Requester requester;
     private long lookedNanos;
     private boolean callerLeft;
     private boolean ended;
@@ -27,10 +27,10 @@ public final class Deadline {
     private long inLineSinceNanos;
     private long waitedNanos;
 
-    /** @param callerWaits is called by one thread at a time, and never after the request's {@link #end} */
-    public Deadline(LongSupplier nanoTime, BooleanSupplier callerWaits) {
+    /** @param requester is asked whether it waits by one thread at a time, and never after the request's {@link #end} */
+    public Deadline(LongSupplier nanoTime, Requester requester) {
         this.nanoTime = nanoTime;
-        this.callerWaits = callerWaits;
+        this.requester = requester;
         this.lookedNanos = nanoTime.getAsLong();
     }
 
@@ -48,7 +48,9 @@ public final class Deadline {
         if (!canPass()) {
             return Duration.ofDays(1);
         }
-        return look() ? Duration.ZERO : Duration.ofNanos(Math.max(0, LONGEST_IN_LINE.toNanos() - nanosInLine()));
+        return look()
+                ? Duration.ZERO
+                : Duration.ofNanos(Math.max(0, requester.longestInLine().toNanos() - nanosInLine()));
     }
 
     public boolean hasPassed() {
@@ -66,15 +68,19 @@ public final class Deadline {
     public void requireTime() {
         requireCaller();
         if (hasPassed()) {
-            throw new Passed("This server is overloaded: the request has waited for " + LONGEST_IN_LINE.toSeconds()
-                    + " s. Try again, or use another server.");
+            throw new Passed("This server is overloaded: the request has waited for "
+                    + requester.longestInLine().toSeconds() + " s. Try again, or use another server.");
         }
     }
 
     /** The request has got on, and so may stand in line again. */
-    public synchronized void renew() {
-        waitedNanos = 0;
-        inLineSinceNanos = nanoTime.getAsLong();
+    public void renew() {
+        if (canPass()) {
+            synchronized (this) {
+                waitedNanos = 0;
+                inLineSinceNanos = nanoTime.getAsLong();
+            }
+        }
     }
 
     synchronized void end() {
@@ -102,7 +108,7 @@ public final class Deadline {
     private synchronized boolean look() {
         if (!ended && !callerLeft && nanoTime.getAsLong() - lookedNanos >= BETWEEN_LOOKS.toNanos()) {
             lookedNanos = nanoTime.getAsLong();
-            callerLeft = !callerWaits.getAsBoolean();
+            callerLeft = !requester.isWaiting();
         }
         return callerLeft;
     }

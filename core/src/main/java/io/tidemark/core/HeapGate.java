@@ -26,7 +26,7 @@ public final class HeapGate {
     /**
      * Work that needs more than the account has runs alone. It waits for the account's other holders as long as they take, so
      * work that has a turn must not ask for another there. It waits for those of other accounts only a while, and then throws
-     * {@code unavailable}.
+     * {@code unavailable}. A request's {@link Deadline} ends either wait.
      */
     public static <T> T during(Scheduler scheduler, Heap.Claim claim, long bytes, Supplier<T> work) {
         try (claim) {
@@ -38,7 +38,7 @@ public final class HeapGate {
     static void raise(Scheduler scheduler, Heap.Claim claim, long bytes, HeapQueue.Rule rule) {
         try (HeapQueue.Place place = claim.queueFor(bytes, rule)) {
             boolean hadRivals = rule == HeapQueue.Rule.TURN && claim.hasRivals();
-            for (long moves = 0; !place.granted().isDone() && !scheduler.awaitDone(place.granted(), PATIENCE); ) {
+            for (long moves = 0; !place.granted().isDone() && !scheduler.awaitInLine(place.granted(), PATIENCE); ) {
                 boolean hasRivals = rule == HeapQueue.Rule.TURN && claim.hasRivals();
                 if (place.moves() == moves && !hadRivals && !hasRivals) {
                     throw NoRoomException.forNow("other work holds its memory");

@@ -39,7 +39,7 @@ public final class Signal {
                     return true;
                 }
                 Duration left = longest.minus(scheduler.since(startNanos));
-                if (left.isNegative() || !scheduler.awaitDone(raised, left)) {
+                if (left.isNegative() || !scheduler.awaitWhileWanted(raised, left)) {
                     return false;
                 }
             } finally {

@@ -25,7 +25,8 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     /** Set on the threads that {@code prepareThread} may have lowered. A thread that one of them made would be as low, for good. */
     private static final ThreadLocal<Boolean> IS_PREPARED = ThreadLocal.withInitial(() -> false);
 
-    private final CpuPermits turns = new CpuPermits(2 * Runtime.getRuntime().availableProcessors());
+    private final CpuPermits turns =
+            new CpuPermits(this, 2 * Runtime.getRuntime().availableProcessors());
     private final CpuShare share = new CpuShare(this);
     private final SecureRandom random = new SecureRandom();
     private final AtomicInteger threadCount = new AtomicInteger();

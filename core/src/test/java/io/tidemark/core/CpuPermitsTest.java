@@ -14,7 +14,7 @@ class CpuPermitsTest {
     private static final int THREADS = 50;
 
     private final SystemScheduler scheduler = new SystemScheduler();
-    private final CpuPermits turns = new CpuPermits(2);
+    private final CpuPermits turns = new CpuPermits(scheduler, 2);
     private final AtomicInteger computing = new AtomicInteger();
 
     @AfterEach

@@ -43,7 +43,17 @@ class DeadlineTest {
 
     @Test
     void waitsInLineAddUpAndWorkDoesNot() {
-        clock.deadline = new Deadline(clock::nanoTime, () -> true);
+        clock.deadline = new Deadline(clock::nanoTime, new Requester() {
+            @Override
+            public boolean isWaiting() {
+                return true;
+            }
+
+            @Override
+            public Duration longestInLine() {
+                return Deadline.LONGEST_IN_LINE;
+            }
+        });
         clock.backOff(Duration.ofSeconds(20));
         clock.awaitWhileWanted(new CompletableFuture<>(), HOUR);
         clock.awaitInLine(new CompletableFuture<>(), Duration.ofSeconds(30));

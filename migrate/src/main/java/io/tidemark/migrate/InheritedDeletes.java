@@ -153,7 +153,7 @@ final class InheritedDeletes implements SourceDoubts {
 
     private Verdict await(TableState state, long snapshot, Duration patience) {
         CompletableFuture<Verdict> verdict = verdictOn(state, snapshot);
-        return scheduler.awaitDone(verdict, patience.isPositive() ? patience : POLL)
+        return scheduler.awaitWhileWanted(verdict, patience.isPositive() ? patience : POLL)
                 ? scheduler.await(verdict)
                 : unproven(Outcome.PENDING, "It is still being compared with its source.", Duration.ZERO);
     }

@@ -162,7 +162,7 @@ public final class Node implements AutoCloseable {
         stops.push(metrics::close);
 
         HttpServer http = new HttpServer(
-                options.address(), security, Heap.OF_PROCESS, IcebergRoutes::errorReply, metrics.registry());
+                options.address(), security, scheduler, Heap.OF_PROCESS, IcebergRoutes::errorReply, metrics.registry());
         stops.push(http::close);
         url = options.url(http.port(), security.serverTls().isPresent());
         String name = Objects.requireNonNullElse(options.name, URI.create(url).getAuthority());

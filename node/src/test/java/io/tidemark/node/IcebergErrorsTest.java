@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Heap;
+import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schemas;
@@ -58,9 +59,11 @@ class IcebergErrorsTest {
     @CsvSource({"Apache Iceberg 1.9.2, 500", "PyIceberg 0.11.1, 500", "Other, 500", "Apache Iceberg 1.11.0, 503"})
     void onlyAClientThatKeepsItsFilesGets503ForACommit(String client, int status) throws Exception {
         try (HttpClient http = HttpClient.newHttpClient();
+                SystemScheduler scheduler = new SystemScheduler();
                 HttpServer server = new HttpServer(
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         Security.NONE,
+                        scheduler,
                         new Heap(1 << 24),
                         IcebergRoutes::errorReply,
                         new SimpleMeterRegistry())) {

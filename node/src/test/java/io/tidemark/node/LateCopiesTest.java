@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.Heap;
+import io.tidemark.core.SystemScheduler;
 import io.tidemark.node.api.IcebergRoutes;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Route;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,9 +34,14 @@ class LateCopiesTest {
 
     private final Semaphore frozen = new Semaphore(0);
     private final Semaphore thaw = new Semaphore(0);
+
+    @AutoClose
+    private final SystemScheduler scheduler = new SystemScheduler();
+
     private final HttpServer freezing = new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             Security.NONE,
+            scheduler,
             new Heap(1 << 24),
             IcebergRoutes::errorReply,
             new SimpleMeterRegistry());

@@ -27,6 +27,7 @@ public final class CommitCopies {
     private final long epoch;
     private final Map<String, Integer> byRequest = new HashMap<>();
     private final SequencedMap<KeyDigest, Long> lastRejections = new LinkedHashMap<>();
+    private final CommitTurns turns = new CommitTurns();
     private long rejections;
     private long lastForgotten;
 
@@ -50,6 +51,10 @@ public final class CommitCopies {
         }
         byRequest.merge(requestId, 1, Integer::sum);
         return Optional.of(new Copy(requestId, request));
+    }
+
+    public CommitTurns turns() {
+        return turns;
     }
 
     /** How many are under way. */

@@ -123,7 +123,12 @@ public record Commit(
 
     /** @param ifRecorded runs if this very call makes the commit, and no earlier one has */
     long run(Leadership leader, Runnable ifRecorded) {
-        return leader.writes().committing(parts.size(), () -> commit(leader, ifRecorded));
+        // A small repeat costs little, and may overtake a copy whose read is slow.
+        try (var _ = isLarge()
+                ? leader.commitCopies().turns().await(leader.term().scheduler(), requestId, timeout())
+                : null) {
+            return leader.writes().committing(parts.size(), () -> commit(leader, ifRecorded));
+        }
     }
 
     private long commit(Leadership leader, Runnable ifRecorded) {
@@ -144,8 +149,7 @@ public record Commit(
         }
         try (CommitCopies.Copy copy = admitted.get();
                 CommitMemory memory = new CommitMemory(
-                        term.scheduler(),
-                        () -> term.state().ledger().judge(idAlone).isEmpty())) {
+                        term.scheduler(), () -> leader.commitCopies().turns().isWanted(requestId))) {
             return loadAndRecord(leader, idAlone, copy, memory, ifRecorded);
         }
     }
@@ -302,6 +306,11 @@ public record Commit(
                 .plusMillis(200L * (parts.size() + allFiles))
                 .plusSeconds(Math.min(allFiles, MOST_LARGE_FILES))
                 .plus(hasManyKeys() ? WAIT_FOR_MEMORY : Duration.ZERO);
+    }
+
+    /** Its work may outlast a caller's patience. */
+    public boolean isLarge() {
+        return !files.isEmpty() || catalog != null || hasManyKeys();
     }
 
     private boolean hasManyKeys() {

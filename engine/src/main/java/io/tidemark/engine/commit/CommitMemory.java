@@ -1,33 +1,31 @@
 package io.tidemark.engine.commit;
 
 import io.tidemark.core.Allowance;
-import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.HeapLimit;
 import io.tidemark.core.ReadRoom;
+import io.tidemark.core.Requester;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.merge.CommitWrites;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 
 /** What one commit holds in order to merge its writes with the table's, from before its parts are loaded until it ends. */
 final class CommitMemory implements AutoCloseable {
     /** A write's digest and rank take at most so many times their stored size. */
     private static final int LOADED_BYTES_PER_SIDECAR_BYTE = 4;
 
-    /** Only a commit that holds more can have waited long. */
-    private static final long LARGE_BYTES = 4 << 20;
-
+    private final Scheduler scheduler;
     private final ReadRoom room;
     private final long accountBytes;
-    private final BooleanSupplier isStillNew;
+    private final Requester callers;
     private final AtomicLong ofRankedWrites = new AtomicLong();
 
-    /** @param isStillNew false once another copy of the request has committed */
-    CommitMemory(Scheduler scheduler, BooleanSupplier isStillNew) {
+    /** @param callers those of all the copies of the request */
+    CommitMemory(Scheduler scheduler, Requester callers) {
+        this.scheduler = scheduler;
         this.room = ReadRoom.patientIn(scheduler, HeapAccount.MERGED_WRITES);
         this.accountBytes = scheduler.heap().sizeOf(HeapAccount.MERGED_WRITES);
-        this.isStillNew = isStillNew;
+        this.callers = callers;
     }
 
     /** Only a sidecar tells how many writes it has, so this much is claimed before any is read. */
@@ -57,11 +55,12 @@ final class CommitMemory implements AutoCloseable {
         return new HeapLimit(user).on(bytes -> take(part, bytes));
     }
 
-    /** A repeat waits behind the copy that it repeats, and must not do all its work again. */
+    /** Only a wait ends with the callers. Work that is getting on is finished, or a caller with a short time-out would never commit. */
     private void take(ReadRoom part, long bytes) {
-        part.take(bytes);
-        if (room.bytesWithParts() > LARGE_BYTES && !isStillNew.getAsBoolean()) {
-            throw ErrorCode.UNAVAILABLE.error("Another copy of the request has committed. Repeat the request.");
+        if (!part.takeIfFree(bytes)) {
+            try (var _ = scheduler.bound(callers)) {
+                part.take(bytes);
+            }
         }
     }
 

@@ -373,7 +373,8 @@ public final class Liveness {
                 ? CompletableFuture.completedFuture(readers.vectorsOf(files))
                 : readers.scheduler().fork(() -> readers.vectorsOf(files));
         DigestRows deletes = findDeletes.get();
-        Iterator<DeletionVector> vectors = readers.scheduler().await(reading).iterator();
+        Iterator<DeletionVector> vectors =
+                readers.scheduler().awaitWhileWanted(reading).iterator();
         List<FileCheck> checks = new ArrayList<>(files.size());
         for (DataFile file : files) {
             long settledThrough = tail.settledThrough().applyAsLong(file);

@@ -1,6 +1,7 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.schema.RowSize;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,27 @@ public sealed interface Condition {
     }
 
     /** Equal to any of the values. In a sorted index, a shorter value stands for all that have those first columns. */
-    record In(List<@Nullable Object[]> values) implements Condition {}
+    record In(List<@Nullable Object[]> values, long meanSizeOfFirst) implements Condition {
+        /** A planner asks for the size and the hash once for each alternative and index, so neither goes through the list. */
+        public In(List<@Nullable Object[]> values) {
+            this(
+                    values,
+                    values.stream()
+                                    .mapToLong(value -> value.length == 0 ? 0 : RowSize.ofValue(value[0]))
+                                    .sum()
+                            / Math.max(1, values.size()));
+        }
+
+        @Override
+        public int hashCode() {
+            return values.isEmpty() ? 0 : values.size() + System.identityHashCode(values.getFirst());
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof In in && values.equals(in.values);
+        }
+    }
 
     /** Leading columns equal these, except that a last value of text or binary need only start so. */
     record Prefix(@Nullable Object[] leading) implements Condition {}

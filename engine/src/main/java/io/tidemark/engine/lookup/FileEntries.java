@@ -3,6 +3,7 @@ package io.tidemark.engine.lookup;
 import io.tidemark.core.Allowance;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Deadline;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.NoRoomException;
@@ -45,7 +46,6 @@ record FileEntries(Readers readers, IndexTerms terms, List<Column> carried) {
     private static final int SHARE_OF_CACHE = 16;
     private static final long BYTES_TO_LOAD_A_ROW = 512;
 
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final int LONGEST_PAUSE_MILLIS = 200;
 
     private static final class TooManyToKeep extends RuntimeException {
@@ -154,12 +154,12 @@ record FileEntries(Readers readers, IndexTerms terms, List<Column> carried) {
                 return;
             } catch (NoRoomException refusal) {
                 if (refusal.code() != ErrorCode.UNAVAILABLE
-                        || scheduler.since(startNanos).compareTo(PATIENCE) > 0) {
+                        || scheduler.since(startNanos).compareTo(Deadline.LONGEST_IN_LINE) > 0) {
                     throw refusal;
                 }
                 // Not on this thread, which holds the lock of its own answer.
                 scheduler.start(ReadRoom::askAllToMakeWay);
-                scheduler.sleep(Duration.ofMillis(1 + scheduler.random().nextInt(LONGEST_PAUSE_MILLIS)));
+                scheduler.backOff(Duration.ofMillis(1 + scheduler.random().nextInt(LONGEST_PAUSE_MILLIS)));
             }
         }
     }

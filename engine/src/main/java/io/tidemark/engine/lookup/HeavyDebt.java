@@ -68,8 +68,7 @@ final class HeavyDebt {
                 && source.readWorkers().count() > 0
                 && scheduler.since(firstSeen(indexId, file)).compareTo(LONGEST_WAIT_FOR_PROGRESS) < 0
                 && scheduler.since(startNanos).compareTo(LONGEST_WAIT) < 0) {
-            scheduler.sleep(CHECK_INTERVAL);
-            scheduler.betweenSteps();
+            scheduler.backOff(CHECK_INTERVAL);
             TableState later = source.freshThrough(instant);
             if (later.horizon() > instant || later.instant() < instant) {
                 break;

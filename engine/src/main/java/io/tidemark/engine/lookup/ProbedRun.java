@@ -121,7 +121,7 @@ final class ProbedRun {
                 }
             });
         }
-        return all.stream().map(readers.scheduler()::await).toList();
+        return all.stream().map(readers.scheduler()::awaitWhileWanted).toList();
     }
 
     private long[] probeNew(List<TailCommit> commits, List<CopyHolders.Holder> chosen) {

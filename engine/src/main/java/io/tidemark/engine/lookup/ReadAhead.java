@@ -48,7 +48,7 @@ final class ReadAhead extends Lookahead<Row> {
                 }
                 current = read.get();
             } else {
-                current = scheduler.await(running.removeFirst());
+                current = scheduler.awaitWhileWanted(running.removeFirst());
             }
             if (!current.hasNext()) {
                 startMore();

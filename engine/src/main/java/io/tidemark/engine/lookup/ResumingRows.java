@@ -1,6 +1,7 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Deadline;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.NoRoomException;
 import io.tidemark.core.ReadRoom;
@@ -28,7 +29,6 @@ final class ResumingRows extends RowStream {
     /** Before the first row, another server may do better. After it, giving up would cut the reply. */
     private static final Duration PATIENCE_AT_FIRST = Duration.ofSeconds(2);
 
-    private static final Duration PATIENCE_ONCE_BEGUN = Duration.ofSeconds(60);
     private static final int LONGEST_PAUSE_MILLIS = 200;
 
     /** A read that already takes as little as it can makes way once nobody has asked for a row for this long. */
@@ -177,7 +177,7 @@ final class ResumingRows extends RowStream {
                 if (firstRefusalNanos == null) {
                     firstRefusalNanos = scheduler.nanoTime();
                 }
-                Duration patience = last == null ? PATIENCE_AT_FIRST : PATIENCE_ONCE_BEGUN;
+                Duration patience = last == null ? PATIENCE_AT_FIRST : Deadline.LONGEST_IN_LINE;
                 if (refusal.code() != ErrorCode.UNAVAILABLE
                         || scheduler.since(firstRefusalNanos).compareTo(patience) > 0) {
                     throw refusal;
@@ -187,8 +187,7 @@ final class ResumingRows extends RowStream {
                 if (wasFrugal) {
                     ReadRoom.askAllToMakeWay();
                     // Answers that ran out together must not come back together.
-                    scheduler.sleep(Duration.ofMillis(1 + scheduler.random().nextInt(LONGEST_PAUSE_MILLIS)));
-                    scheduler.betweenSteps();
+                    scheduler.backOff(Duration.ofMillis(1 + scheduler.random().nextInt(LONGEST_PAUSE_MILLIS)));
                 }
             }
         }
@@ -223,6 +222,8 @@ final class ResumingRows extends RowStream {
                     recover(damage);
                 }
                 startAgain(room.frugal());
+            } catch (Deadline.Passed noFaultOfTheTable) {
+                throw noFaultOfTheTable;
             } catch (TidemarkException e) {
                 recovery.noteFailure(e);
                 if (!query.avoidsFromNowOn(e)) {

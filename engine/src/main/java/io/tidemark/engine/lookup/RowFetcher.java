@@ -213,7 +213,7 @@ final class RowFetcher {
         List<Object[]> early = overlap
                 ? read(files.getFirst().file(), keyedColumns, files.getFirst().positions(), room)
                 : null;
-        List<FileCheck> checks = scheduler.await(checked);
+        List<FileCheck> checks = scheduler.awaitWhileWanted(checked);
         if (untouched != null) {
             LongPredicate exempt = untouched.get();
             checks.forEach(check -> check.exemptFromTail(

@@ -104,7 +104,11 @@ final class Scan implements ReadAhead.Reads {
             int index = i;
             planned.add(() -> read(
                     group.get(index),
-                    view.readers().scheduler().await(vectors).get(index).deadAt(view.instant())));
+                    view.readers()
+                            .scheduler()
+                            .awaitWhileWanted(vectors)
+                            .get(index)
+                            .deadAt(view.instant())));
         }
     }
 

@@ -212,7 +212,7 @@ public final class TableReader {
             if (state.tail().keyCount() <= mostTailKeys) {
                 views.warm(state);
             }
-            readers.scheduler().await(directories);
+            readers.scheduler().awaitWhileWanted(directories);
         } else if (source.loaded()) {
             warmth.preload(source.known(), this::rehearseUnasked);
         }

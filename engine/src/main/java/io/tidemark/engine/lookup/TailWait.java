@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.Deadline;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.timeline.state.TableState;
@@ -14,7 +15,10 @@ final class TailWait {
     /** For each round. It is enough for a takeover too, and for workers that started with this server to find it. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
+    /** The read must have some of its time left for its turn to search the store. */
+    private static final Duration LONGEST_WAIT =
+            Deadline.LONGEST_IN_LINE.multipliedBy(3).dividedBy(4);
+
     private static final Duration LOOK_INTERVAL = Duration.ofMillis(200);
 
     private final Scheduler scheduler;
@@ -57,20 +61,18 @@ final class TailWait {
         long advancedNanos = startNanos;
         while (isTooLong(state, instant) && isWithin(PATIENCE, advancedNanos) && isWithin(LONGEST_WAIT, startNanos)) {
             CompletableFuture<Boolean> settled = ask(instant);
-            if (scheduler.awaitDone(settled, LOOK_INTERVAL)
+            if (scheduler.awaitInLine(settled, LOOK_INTERVAL)
                     && !(settled.state() == Future.State.SUCCESS && settled.resultNow())) {
                 if (!isWithin(PATIENCE, openedNanos)) {
                     return source.freshThrough(instant);
                 }
-                scheduler.sleep(LOOK_INTERVAL);
+                scheduler.backOff(LOOK_INTERVAL);
             }
             TableState later = source.freshThrough(instant);
             if (later.tail().log().through() > state.tail().log().through()) {
                 advancedNanos = scheduler.nanoTime();
             }
             state = later;
-            // A read whose client has left gives up its place.
-            scheduler.betweenSteps();
         }
         return state;
     }

@@ -99,7 +99,7 @@ final class UntouchedRows {
         return () -> {
             Duration left = LONGEST_WAIT.minus(scheduler.since(startNanos));
             if (left.isPositive()) {
-                scheduler.awaitDone(CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new)), left);
+                scheduler.awaitWhileWanted(CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new)), left);
             }
             LongPredicate found = _ -> false;
             for (int i = 0; i < runs.size(); i++) {

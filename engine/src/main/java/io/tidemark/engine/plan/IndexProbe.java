@@ -152,9 +152,7 @@ public record IndexProbe(IndexSpec index, List<Comparison> equalities, List<Comp
 
     private static long meanSize(Comparison comparison) {
         return switch (comparison.condition()) {
-            case Condition.In in ->
-                in.values().stream().mapToLong(IndexProbe::sizeOf).sum()
-                        / Math.max(1, in.values().size());
+            case Condition.In in -> in.meanSizeOfFirst();
             case Condition.Prefix prefix -> sizeOf(prefix.leading());
             case Condition.Range range -> sizeOf(range.from()) + sizeOf(range.to());
             default -> 0;

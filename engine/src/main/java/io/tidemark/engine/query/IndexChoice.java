@@ -88,7 +88,13 @@ final class IndexChoice {
     }
 
     Optional<IndexProbe> probeOf(Index index, List<Comparison> comparisons) {
+        step();
         return IndexProbe.of(index.spec(), comparisons, roomForKeys - keyBytes);
+    }
+
+    /** A filter may have thousands of parts, each of which is tried on every index. */
+    private void step() {
+        read.reader().context().scheduler().betweenSteps();
     }
 
     Narrowing narrowing(Index index, IndexProbe probe) {
@@ -160,6 +166,7 @@ final class IndexChoice {
 
     /** Its rows have the rarest of the text's trigrams, and must still be tested. */
     private Optional<Narrowing> byTrigrams(Index index, Comparison text, List<Comparison> known, boolean carefully) {
+        step();
         IndexProbe lead = IndexProbe.longest(index.spec(), known, (roomForKeys - keyBytes) / MOST_TRIGRAMS);
         List<Object> all = lead.trigramsOf(text);
         if (all.isEmpty()) {

@@ -29,6 +29,7 @@ import io.tidemark.engine.command.ReportDamagedRun;
 import io.tidemark.engine.command.SetRetention;
 import io.tidemark.engine.command.SetSource;
 import io.tidemark.engine.command.Settle;
+import io.tidemark.engine.command.WithdrawCommit;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReadFooters;
 import io.tidemark.engine.commit.ReportedCommit;
@@ -110,6 +111,7 @@ public final class WireTypes implements Smile.Subtypes {
             Commit.class,
             ReportedCommit.class,
             CountRejections.class,
+            WithdrawCommit.class,
             ExplainDelay.class,
             AddColumn.class,
             FollowCommand.class,

@@ -22,7 +22,7 @@ public final class RollingTail {
     /** Settled writes stay this long, for readers that took their table state just before the settling. */
     private static final Duration GRACE = Duration.ofSeconds(2);
 
-    private static final Duration LOOK_INTERVAL = Duration.ofMillis(200);
+    private static final Duration USUAL_LOAD = Duration.ofMillis(200);
     private static final Duration IDLE_AFTER = Duration.ofSeconds(5);
 
     private static final int MAX_KEYS_TO_MERGE_INLINE = 1 << 15;
@@ -124,15 +124,10 @@ public final class RollingTail {
     }
 
     private void await(Extension extension) {
-        if (extension.cold() && !scheduler.awaitDone(extension.done(), LOOK_INTERVAL)) {
-            scheduler.idle(() -> {
-                while (!scheduler.awaitDone(extension.done(), LOOK_INTERVAL)) {
-                    scheduler.betweenSteps();
-                }
-                return true;
-            });
+        if (extension.cold() && !scheduler.awaitDone(extension.done(), USUAL_LOAD)) {
+            scheduler.idle(() -> scheduler.awaitWhileWanted(extension.done()));
         }
-        scheduler.await(extension.done());
+        scheduler.awaitWhileWanted(extension.done());
     }
 
     public TailIndex current() {
@@ -165,7 +160,8 @@ public final class RollingTail {
                     "The written keys of several tables wait to be settled, and this server has no room for this table's."
                             + " Check that there are workers, and repeat the request.");
         }
-        List<TailSegment> added = loader.load(parts).segments();
+        // A load that ended with each caller's patience might never be whole.
+        List<TailSegment> added = scheduler.forAll(() -> loader.load(parts)).segments();
         held.updateAndGet(now -> {
             List<TailSegment> segments =
                     new ArrayList<>(had < settled ? List.of() : now.tail().segments());

@@ -5,7 +5,6 @@ import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.key.HashFilter;
 import io.tidemark.format.run.Search;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class StoredTail {
     private static final int PARALLEL_READS = 32;
     private static final int MOST_HASHES_AT_ONCE = 1 << 20;
-    private static final Duration LOOK_INTERVAL = Duration.ofMillis(200);
 
     private static final class Question {
         final Set<PartKeys> parts;
@@ -67,10 +65,7 @@ public final class StoredTail {
         asked.add(question);
         try {
             var unused = passes.next();
-            while (!scheduler.awaitDone(question.answered, LOOK_INTERVAL)) {
-                scheduler.betweenSteps();
-            }
-            scheduler.await(question.answered);
+            scheduler.awaitWhileWanted(question.answered);
         } finally {
             question.withdrawn = true;
         }

@@ -1,10 +1,12 @@
 package io.tidemark.node.api;
 
+import io.tidemark.core.Deadline;
 import io.tidemark.core.Requester;
 import io.tidemark.core.Scheduler;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 
@@ -16,6 +18,11 @@ public final class BoundedReads {
         @Override
         public boolean isWaiting() {
             return exchange.clientMayBeWaiting();
+        }
+
+        @Override
+        public Duration longestInLine() {
+            return Deadline.LONGEST_IN_LINE;
         }
 
         @Override

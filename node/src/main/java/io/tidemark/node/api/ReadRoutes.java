@@ -49,9 +49,6 @@ import java.util.stream.Stream;
 record ReadRoutes(Server server, Scheduler scheduler, IndexUse use, TimeTravel timeTravel) {
     private static final int LONGEST_TERMS = 2048;
 
-    /** A lane's 512 slow lookups could queue for minutes, and the server would then work only for callers who have left. */
-    private static final Duration LONGEST_WAIT_FOR_A_TURN = Duration.ofSeconds(5);
-
     ReadRoutes(Server server, Scheduler scheduler, IndexUse use) {
         this(server, scheduler, use, new TimeTravel(server, scheduler));
     }
@@ -291,12 +288,7 @@ record ReadRoutes(Server server, Scheduler scheduler, IndexUse use, TimeTravel t
 
     /** Lookups of one value come by the thousand, and most end with their first row. */
     private Answer beginInTurn(Supplier<Answer> lookup) {
-        long queuedNanos = scheduler.nanoTime();
         return scheduler.inTurn(() -> {
-            if (scheduler.since(queuedNanos).compareTo(LONGEST_WAIT_FOR_A_TURN) > 0) {
-                throw ErrorCode.UNAVAILABLE.error("This server is overloaded: lookups wait over "
-                        + LONGEST_WAIT_FOR_A_TURN.toSeconds() + " s for their turn. Try again, or use another server.");
-            }
             Answer answer = lookup.get();
             var unused = answer.hasNext();
             return answer;

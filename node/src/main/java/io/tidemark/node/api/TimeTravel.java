@@ -91,7 +91,7 @@ final class TimeTravel {
                                         + ". Try again later, or read by instant, and check the servers' clocks.");
             }
             Duration pause = Duration.ofMillis(millis - now + 1);
-            scheduler.sleep(pause);
+            scheduler.backOff(pause);
             patience = patience.minus(pause);
         }
     }

@@ -3,6 +3,7 @@ package io.tidemark.node.http;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import java.time.Duration;
 import java.util.Collection;
@@ -41,13 +42,15 @@ final class Admission {
 
     private final Map<Lane, Occupancy> lanes = new EnumMap<>(Lane.class);
     private final Occupancy aside;
+    private final Scheduler scheduler;
     private final Heap heap;
     private final RequestClaims memory;
     private volatile long noneStalledNanos = System.nanoTime();
 
-    Admission(Heap heap) {
+    Admission(Scheduler scheduler, Heap heap) {
+        this.scheduler = scheduler;
         this.heap = heap;
-        memory = new RequestClaims(heap);
+        memory = new RequestClaims(scheduler, heap);
         aside = new Occupancy(
                 new Places(Math.clamp(heap.sizeOf(HeapAccount.ALL) / HEAP_PER_READ_ASIDE, 1, MOST_ASIDE)),
                 ConcurrentHashMap.newKeySet());
@@ -104,11 +107,6 @@ final class Admission {
     private static TidemarkException overloaded(String reason) {
         return ErrorCode.UNAVAILABLE.error(
                 "This server is overloaded: " + reason + ". Try again, or use another server.");
-    }
-
-    private static TidemarkException stopping(InterruptedException cause) {
-        Thread.currentThread().interrupt();
-        return ErrorCode.UNAVAILABLE.error("This server is stopping", cause);
     }
 
     /** One request's share. */
@@ -190,17 +188,18 @@ final class Admission {
         /** Raises its claim to an estimate. One on more than there is gets all of it. */
         void reserve(HeapAccount account, long bytes, Duration patience) {
             long more = Math.min(bytes, sizeOf(account)) - granted[account.ordinal()];
-            try {
-                if (bytes > FREE_BYTES && more > 0) {
-                    hasClaimed = true;
-                    if (!memory.take(this, account, more, patience)) {
-                        throw overloaded("other large requests hold its memory");
-                    }
-                    granted[account.ordinal()] += more;
+            if (bytes > FREE_BYTES && more > 0) {
+                hasClaimed = true;
+                if (!memory.take(this, account, more, patience)) {
+                    throw overloaded("other large requests hold its memory");
                 }
-            } catch (InterruptedException e) {
-                throw stopping(e);
+                granted[account.ordinal()] += more;
             }
+        }
+
+        /** Some of its reply has gone out. */
+        void noteProgress() {
+            scheduler.deadline().renew();
         }
 
         /** With no room there, it keeps its place. */

@@ -160,7 +160,7 @@ final class Dispatcher extends Handler.Abstract {
                 route.lane(), hasPlace, Request.getPathInContext(request), () -> ClientConnection.cut(request))) {
             ticket.allowBody(request.getLength());
             RequestBody body = new RequestBody(Request.asInputStream(request), ticket);
-            ReplyBody reply = new ReplyBody(response, ticket.pace);
+            ReplyBody reply = new ReplyBody(response, ticket);
             response.getHeaders().add(BROWSER_RULES);
             Consumer<TidemarkException> refusal = error ->
                     reply.preempt(() -> Failures.reportAndClose(response, Failures.replyTo(request, error, errors)));

@@ -1,5 +1,6 @@
 package io.tidemark.node.http;
 
+import io.tidemark.core.Deadline;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.node.access.Access;
@@ -21,9 +22,6 @@ import org.eclipse.jetty.server.Response;
 
 /** One request and its reply, as a route sees them. */
 public final class Exchange {
-    /** A reply that has begun can no longer be a 503, so it waits its turn. */
-    private static final Duration PATIENCE_ONCE_BEGUN = Duration.ofSeconds(60);
-
     private static final List<String> ONLY_JSON = List.of(Json.MEDIA_TYPE);
 
     private final Request request;
@@ -195,7 +193,7 @@ public final class Exchange {
     public Runnable lendMemory() {
         return replyHasBegun()
                 ? () -> {}
-                : ticket.lend(List.of(HeapAccount.SEARCHES, HeapAccount.LARGE_READS), PATIENCE_ONCE_BEGUN);
+                : ticket.lend(List.of(HeapAccount.SEARCHES, HeapAccount.LARGE_READS), Deadline.LONGEST_IN_LINE);
     }
 
     /** Whether any of it has been sent, and not only written. */
@@ -203,13 +201,14 @@ public final class Exchange {
         return response.isCommitted();
     }
 
+    /** A reply that has begun can no longer be a 503, so it waits its turn. */
     private Duration patience() {
-        return response.isCommitted() ? PATIENCE_ONCE_BEGUN : Admission.PATIENCE;
+        return response.isCommitted() ? Deadline.LONGEST_IN_LINE : Admission.PATIENCE;
     }
 
     /** As {@link #reserveMemory}, but it waits long, for clients that do not repeat a request. */
     public void awaitMemory(HeapAccount account, long bytes) {
-        ticket.reserve(account, bytes, PATIENCE_ONCE_BEGUN);
+        ticket.reserve(account, bytes, Deadline.LONGEST_IN_LINE);
     }
 
     public long sizeOf(HeapAccount account) {

@@ -3,6 +3,7 @@ package io.tidemark.node.http;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Heap;
+import io.tidemark.core.Scheduler;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Arrays;
@@ -34,7 +35,12 @@ public final class HttpServer implements AutoCloseable {
 
     /** Starts to listen. */
     public HttpServer(
-            InetSocketAddress address, Security security, Heap heap, ErrorStyle errors, MeterRegistry metrics) {
+            InetSocketAddress address,
+            Security security,
+            Scheduler scheduler,
+            Heap heap,
+            ErrorStyle errors,
+            MeterRegistry metrics) {
         if (security.tokens().isEmpty() && !address.getAddress().isLoopbackAddress()) {
             throw ErrorCode.INVALID.error("Cannot listen on " + address.getHostString()
                     + " with no token. Set TIDEMARK_TOKEN or --token-file, the same on every node.");
@@ -47,7 +53,7 @@ public final class HttpServer implements AutoCloseable {
         threads.setStopTimeout(STOP_TIMEOUT.toMillis() / 4);
         jetty = new Server(threads);
         connector = connector(jetty, address, security);
-        dispatcher = new Dispatcher(new Guard(security.tokens()), new Admission(heap), errors, metrics);
+        dispatcher = new Dispatcher(new Guard(security.tokens()), new Admission(scheduler, heap), errors, metrics);
         jetty.addConnector(connector);
         jetty.setHandler(new GracefulHandler(dispatcher));
         jetty.setErrorHandler((request, response, done) -> Failures.reportRefused(request, response, done, errors));

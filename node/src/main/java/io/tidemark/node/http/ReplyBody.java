@@ -20,15 +20,15 @@ final class ReplyBody extends OutputStream {
     private static final int CHUNK_BYTES = 256 << 10;
 
     private final Response response;
-    private final ClientPace pace;
+    private final Admission.Ticket ticket;
     private byte[] held = new byte[1024];
     private int heldBytes;
     private long totalBytes;
     private boolean taken;
     private boolean preempted;
 
-    ReplyBody(Response response, ClientPace pace) {
-        this.pace = pace;
+    ReplyBody(Response response, Admission.Ticket ticket) {
+        this.ticket = ticket;
         this.response = response;
     }
 
@@ -106,10 +106,11 @@ final class ReplyBody extends OutputStream {
     }
 
     private void send(boolean last) throws IOException {
-        pace.transfer(() -> {
+        ticket.pace.transfer(() -> {
             Content.Sink.write(response, last, ByteBuffer.wrap(held, 0, heldBytes));
             return heldBytes;
         });
         heldBytes = 0;
+        ticket.noteProgress();
     }
 }

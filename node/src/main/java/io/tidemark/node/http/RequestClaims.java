@@ -3,45 +3,43 @@ package io.tidemark.node.http;
 import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.HeapQueue;
+import io.tidemark.core.Scheduler;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 
 /** What each request holds of each {@link HeapAccount}. Stalled requests make way for those that could get on. */
 final class RequestClaims {
     private static final Duration MOVE_AFTER = Duration.ofMillis(200);
     private static final Duration BETWEEN_REFUSALS = Duration.ofMillis(200);
     private static final int FEW_HOLDERS = 8;
-    private static final long MILLIS_BETWEEN_LOOKS_FOR_STALLS = 50;
+    private static final Duration BETWEEN_LOOKS_FOR_STALLS = Duration.ofMillis(50);
 
+    private final Scheduler scheduler;
     private final Heap heap;
     private final Map<HeapAccount, Map<Admission.Ticket, Heap.Claim>> claims = new EnumMap<>(HeapAccount.class);
 
     private long lastRefusalNanos = System.nanoTime();
 
-    RequestClaims(Heap heap) {
+    RequestClaims(Scheduler scheduler, Heap heap) {
+        this.scheduler = scheduler;
         this.heap = heap;
     }
 
-    /** Returns false if there is no room in time. */
-    boolean take(Admission.Ticket ticket, HeapAccount account, long bytes, Duration patience)
-            throws InterruptedException {
+    /** Returns false if there is no room in time. The request's deadline may end the wait sooner. */
+    boolean take(Admission.Ticket ticket, HeapAccount account, long bytes, Duration patience) {
         long startNanos = System.nanoTime();
         Heap.Claim claim = claimOf(ticket, account);
-        CountDownLatch granted = new CountDownLatch(1);
         try (HeapQueue.Place place = claim.queueFor(claim.bytes() + bytes, HeapQueue.Rule.SHARE)) {
-            var unused = place.granted().thenRun(granted::countDown);
-            while (granted.getCount() > 0) {
+            while (!place.granted().isDone()) {
                 if (!makeWay(account, bytes)) {
                     if (System.nanoTime() - startNanos >= patience.toNanos() && mayRefuse(claim, account)) {
                         return false;
                     }
-                    var unusedToo = granted.await(MILLIS_BETWEEN_LOOKS_FOR_STALLS, TimeUnit.MILLISECONDS);
+                    scheduler.awaitInLine(place.granted(), BETWEEN_LOOKS_FOR_STALLS);
                 }
             }
             return true;

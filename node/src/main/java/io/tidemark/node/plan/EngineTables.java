@@ -41,7 +41,8 @@ public record EngineTables(NodeContext context, Server server, SourceDirectory d
                 return isSame(context.sources().look(following.source()), source);
             }
             // Only the commits since show whether it is still one table.
-            TableState latest = context.scheduler().await(server.source(table).beginLatest());
+            TableState latest =
+                    context.scheduler().awaitWhileWanted(server.source(table).beginLatest());
             return source.isFollowedBy(latest, context.store(), directory.allowed());
         } catch (TidemarkException e) {
             if (e.code() == ErrorCode.NOT_FOUND

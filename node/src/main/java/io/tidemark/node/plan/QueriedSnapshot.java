@@ -98,7 +98,7 @@ record QueriedSnapshot(
     private TableState caughtUp(TableState table) {
         long millis = Math.min(request.integer("wait_ms", 0).orElse(DEFAULT_WAIT_MILLIS), Follower.PATIENCE.toMillis());
         CompletableFuture<TableState> catchUp = server.source(table).beginLatest();
-        if (!node.scheduler().awaitDone(catchUp, Duration.ofMillis(millis))) {
+        if (!node.scheduler().awaitWhileWanted(catchUp, Duration.ofMillis(millis))) {
             throw unknown("is not indexed yet");
         }
         return node.scheduler().await(catchUp);

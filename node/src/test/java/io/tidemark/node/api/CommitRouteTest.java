@@ -88,6 +88,7 @@ class CommitRouteTest {
                 HttpServer http = new HttpServer(
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         Security.NONE,
+                        scheduler,
                         Heap.OF_PROCESS,
                         ErrorStyle.API,
                         new SimpleMeterRegistry())) {

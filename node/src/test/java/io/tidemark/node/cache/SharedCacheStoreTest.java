@@ -66,6 +66,7 @@ class SharedCacheStoreTest {
         List<HttpServer> servers = Stream.generate(() -> new HttpServer(
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         Security.NONE,
+                        scheduler,
                         new Heap(1 << 24),
                         ErrorStyle.API,
                         new SimpleMeterRegistry()))

@@ -67,6 +67,7 @@ class HttpServerTest {
     private final HttpServer server = new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             Security.NONE,
+            scheduler,
             new Heap(8 * MEMORY_BUDGET),
             (error, method, path, headers) -> {
                 errorsMade.incrementAndGet();

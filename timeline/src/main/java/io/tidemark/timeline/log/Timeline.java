@@ -154,7 +154,7 @@ public final class Timeline {
                 overtakers--;
             }
         }
-        return scheduler.await(confirmation);
+        return scheduler.awaitWhileWanted(confirmation);
     }
 
     /** A sequencer has published the instant. From now on, a log that ends before it is damaged. */

@@ -145,7 +145,7 @@ public final class LogEnd {
 
     private boolean joinRollCall() {
         joined.incrementAndGet();
-        return scheduler.await(rollCalls.next());
+        return scheduler.awaitWhileWanted(rollCalls.next());
     }
 
     /** A roll call costs as much as several lookups, so where they come thick it waits for more to share it. */

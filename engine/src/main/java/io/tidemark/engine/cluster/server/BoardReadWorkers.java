@@ -60,7 +60,7 @@ final class BoardReadWorkers implements ReadWorkers {
     public <R> R runAsUpkeep(Task<R> task) {
         CompletableFuture<Result> running = board.submit(tableId, task, new TaskGroup(Lane.UPKEEP), null);
         try {
-            while (!scheduler.awaitDone(running, CHECK_INTERVAL)) {
+            while (!scheduler.awaitWhileWanted(running, CHECK_INTERVAL)) {
                 if (board.slots() == 0) {
                     throw ReadWorkers.noWorker();
                 }
@@ -85,12 +85,7 @@ final class BoardReadWorkers implements ReadWorkers {
     }
 
     private boolean endsInTime(CompletableFuture<?> future, long startNanos) {
-        while (!scheduler.awaitDone(future, CHECK_INTERVAL)) {
-            scheduler.betweenSteps();
-            if (scheduler.since(startNanos).compareTo(PATIENCE) > 0) {
-                return false;
-            }
-        }
-        return true;
+        Duration left = PATIENCE.minus(scheduler.since(startNanos));
+        return scheduler.awaitWhileWanted(future, left.isNegative() ? Duration.ZERO : left);
     }
 }

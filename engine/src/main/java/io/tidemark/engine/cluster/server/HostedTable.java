@@ -18,6 +18,9 @@ import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.command.ReportDamagedRun;
 import io.tidemark.engine.command.SequencerRequest;
 import io.tidemark.engine.command.Settle;
+import io.tidemark.engine.command.WithdrawCommit;
+import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.lookup.ReadWorkers;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
@@ -340,7 +343,7 @@ final class HostedTable implements TableSource {
             throw damage;
         } finally {
             holding.end();
-            host.lifetime().attempt("Ending pin " + pin, () -> execute(new ReadPin.End(pin)));
+            host.lifetime().attempt("Ending pin " + pin, () -> scheduler.forAll(() -> execute(new ReadPin.End(pin))));
         }
     }
 
@@ -381,11 +384,14 @@ final class HostedTable implements TableSource {
                 return copies.next(new CommandAttempts.ToSequencer() {
                     @Override
                     public <T> T send(SequencerRequest<T> copy) {
-                        return attempt(copy, inTime, earlier);
+                        return attempt(copy, caller, inTime, earlier);
                     }
                 });
             } catch (TidemarkException e) {
-                if (e.code() != ErrorCode.UNAVAILABLE || !copies.worthRepeating() || !inTime.getAsBoolean()) {
+                if (e.code() != ErrorCode.UNAVAILABLE
+                        || !copies.worthRepeating()
+                        || !inTime.getAsBoolean()
+                        || scheduler.deadline().hasPassed()) {
                     throw outage(command, startNanos)
                             .filter(_ -> e.code() == ErrorCode.UNAVAILABLE)
                             .map(found ->
@@ -453,8 +459,16 @@ final class HostedTable implements TableSource {
         }
     }
 
+    private static Optional<WithdrawCommit> withdrawalOf(SequencerRequest<?> command, TableState table) {
+        return (command instanceof ReportedCommit reported ? reported.commit() : command) instanceof Commit commit
+                        && table.header().level() >= WithdrawCommit.FEATURE_LEVEL
+                        && commit.isLarge()
+                ? Optional.of(new WithdrawCommit(commit.requestId()))
+                : Optional.empty();
+    }
+
     /** @param earlier what the last attempt heard, which may be why this one gets no answer */
-    private <R> R attempt(SequencerRequest<R> command, BooleanSupplier inTime, String earlier) {
+    private <R> R attempt(SequencerRequest<R> command, Caller caller, BooleanSupplier inTime, String earlier) {
         TableState known = timeline.known().state();
         if (known.header().dropped()) {
             throw Server.noSuchTable(known.name());
@@ -474,7 +488,14 @@ final class HostedTable implements TableSource {
                 : new Message.Forward(id, Smile.write(command), author)
                         .send(host.node().transport(), leader.url(), command.timeout(), command.replyType())));
         // A frozen sequencer never replies, so its successor's fence ends the wait.
-        while (!scheduler.awaitDone(outcome, CHECK_INTERVAL)) {
+        Optional<WithdrawCommit> withdrawal = withdrawalOf(command, known);
+        while (!scheduler.awaitWhileWanted(outcome, CHECK_INTERVAL)) {
+            // A caller that has only half closed its connection still gets the outcome.
+            if (withdrawal.isPresent() && !caller.waiting()) {
+                WithdrawCommit once = withdrawal.get();
+                scheduler.startForAll(() -> host.lifetime().attempt("Withdrawing a commit", () -> execute(once)));
+                withdrawal = Optional.empty();
+            }
             if (!inTime.getAsBoolean() || !timeline.known().state().leader().equals(leader)) {
                 throw ErrorCode.UNAVAILABLE.error(
                         "The table's sequencer did not answer in time, so the outcome is unknown" + earlier);

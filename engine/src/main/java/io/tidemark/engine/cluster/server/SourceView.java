@@ -189,7 +189,7 @@ public final class SourceView {
         if (!SnapshotInstants.mayAwaitItsSnapshot(table.known(), instant)) {
             return true;
         }
-        scheduler.awaitDone(catchUps.next(), patience);
+        scheduler.awaitWhileWanted(catchUps.next(), patience);
         return reachedInstant >= instant;
     }
 
@@ -337,7 +337,7 @@ public final class SourceView {
     /** Reads of a table that is far behind would take the places and the memory of all others. */
     <T> T awaitIdly(CompletableFuture<T> run) {
         if (!scheduler.awaitDone(run, USUAL_CATCH_UP)) {
-            scheduler.idle(() -> scheduler.await(run));
+            scheduler.idle(() -> scheduler.awaitWhileWanted(run));
         }
         return scheduler.await(run);
     }
