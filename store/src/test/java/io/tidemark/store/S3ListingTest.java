@@ -117,6 +117,18 @@ class S3ListingTest {
         }
     }
 
+    /** SeaweedFS lists no folder of such a name, and ends a page early for each. */
+    @ParameterizedTest
+    @CsvSource({"3, 33", "3, 120", "50, 120", "5, 1100"})
+    void aHiddenFolderHidesNoOtherFile(int folders, int files) {
+        List<String> keys = numbered("lake/part-%04d", files).toList();
+        try (TestBucket bucket = bucketOn(Service.SEAWEED)) {
+            bucket.put(numbered("lake/a%d.versions/part", folders).toList());
+            bucket.put(keys);
+            assertListedWhole(bucket, keys, 7, 32, 100);
+        }
+    }
+
     /** SeaweedFS shows a character that XML cannot hold as the one that badly decoded text has. */
     @Test
     void aReplacementCharacterIsListedUnlessItStandsForAnother() {

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -24,8 +23,8 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
  * Makes one page of a listing on SeaweedFS. That store looks at only as many entries of a folder as a page has room for, and takes the
- * folder for finished if emptied subfolders or delete markers leave the page short. With a delimiter an emptied folder fills its place,
- * and a listing of versions shows how far the markers reach.
+ * folder for finished if emptied subfolders, delete markers or folders that it hides leave the page short. With a delimiter an emptied folder fills its place,
+ * and a listing of versions shows how far the others reach.
  */
 final class FolderByFolder {
     /** The store's own, in which a folder's name has no slash. */
@@ -73,22 +72,12 @@ final class FolderByFolder {
                 .listObjectsV2(entriesOf(prefix, keys)
                         .startAfter(after.isEmpty() ? null : prefix + after)
                         .build());
-        NavigableMap<String, Optional<S3Object>> entries = new TreeMap<>(ORDER);
-        reply.commonPrefixes().forEach(folder -> entries.put(nameOf(folder.prefix(), prefix), Optional.empty()));
-        reply.contents().forEach(object -> entries.put(nameOf(object.key(), prefix), Optional.of(object)));
-        NavigableMap<String, Optional<S3Object>> later = entries.tailMap(after, false);
-        for (Map.Entry<String, Optional<S3Object>> entry : later.entrySet()) {
-            entry.getValue()
-                    .ifPresentOrElse(
-                            object -> listing.infoOf(object).ifPresent(found::add),
-                            () -> walk(prefix + entry.getKey() + "/", ""));
-            if (found.size() == limit) {
-                return Optional.empty();
-            }
+        String last = take(prefix, after, reply.commonPrefixes(), reply.contents());
+        if (found.size() == limit) {
+            return Optional.empty();
         }
-        String last = later.isEmpty() ? after : later.lastKey();
         Optional<String> next =
-                Boolean.TRUE.equals(reply.isTruncated()) ? Optional.of(last) : pastMarkers(prefix, after, last);
+                Boolean.TRUE.equals(reply.isTruncated()) ? Optional.of(last) : takeVersions(prefix, after, last);
         if (next.equals(Optional.of(after))) {
             throw ErrorCode.UNAVAILABLE.error(
                     "Cannot list " + listing.folder() + ": the store does not go on after " + prefix + after);
@@ -96,19 +85,45 @@ final class FolderByFolder {
         return next;
     }
 
+    /** Takes those after a name while there is room, and returns the last name. */
+    private String take(String prefix, String after, List<CommonPrefix> folders, List<S3Object> objects) {
+        NavigableMap<String, Optional<S3Object>> entries = new TreeMap<>(ORDER);
+        folders.forEach(folder -> entries.put(nameOf(folder.prefix(), prefix), Optional.empty()));
+        objects.forEach(object -> entries.put(nameOf(object.key(), prefix), Optional.of(object)));
+        NavigableMap<String, Optional<S3Object>> later = entries.tailMap(after, false);
+        later.forEach((name, entry) -> {
+            if (found.size() < limit) {
+                entry.ifPresentOrElse(
+                        object -> listing.infoOf(object).ifPresent(found::add), () -> walk(prefix + name + "/", ""));
+            }
+        });
+        return later.isEmpty() ? after : later.lastKey();
+    }
+
     private ListObjectsV2Request.Builder entriesOf(String prefix, int most) {
         // It claims to encode the names of subfolders, and does not.
         return listing.request(prefix, most).delimiter("/").encodingType((EncodingType) null);
     }
 
-    /** The entries that a page of versions has from the same start are among those that the store has just looked at. */
-    private Optional<String> pastMarkers(String prefix, String after, String last) {
+    /** A hidden folder takes no place in a page of versions, so that can reach live entries which the store has not looked at. */
+    private Optional<String> takeVersions(String prefix, String after, String last) {
         ListObjectVersionsResponse reply = listing.client()
                 .listObjectVersions(request -> request.bucket(listing.place().bucket())
                         .prefix(prefix)
                         .delimiter("/")
                         .keyMarker(after.isEmpty() ? null : prefix + after)
                         .maxKeys(keys));
+        List<S3Object> live = reply.versions().stream()
+                .filter(version -> Boolean.TRUE.equals(version.isLatest())
+                        && !version.key().endsWith("/"))
+                .map(version -> S3Object.builder()
+                        .key(version.key())
+                        .size(version.size())
+                        .eTag(version.eTag())
+                        .lastModified(version.lastModified())
+                        .build())
+                .toList();
+        take(prefix, last, reply.commonPrefixes(), live);
         if (!Boolean.TRUE.equals(reply.isTruncated())) {
             return Optional.empty();
         }
