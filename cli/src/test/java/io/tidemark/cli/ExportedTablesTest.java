@@ -7,6 +7,7 @@ import io.tidemark.cli.common.ExitCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,30 @@ class ExportedTablesTest {
     void anExportInPlaceSaysThatItMayNotBeMaintained() {
         create("sharing", "id");
         assertThat(shell.ok("export sharing lake/sharing --in-place").out()).contains("never set its gc.enabled");
+    }
+
+    @Test
+    void anExportThatWasCutShortIsNotImportedByAnyRoute() throws IOException {
+        shell.ok("table create cut id:long");
+        for (int id = 0; id < 3; id++) {
+            shell.ok("write cut - --format csv", "id\n" + id + "\n");
+        }
+        // An empty folder is no object, and no file can take its place.
+        Files.createDirectories(folder.resolve("lake/cut/data/2.parquet/x"));
+        shell.run("export cut lake/cut", "");
+        assertThat(folder.resolve("lake/cut/metadata/v1.metadata.json")).doesNotExist();
+
+        shell.fails(ExitCode.INVALID, "import cut_back lake/cut", "cut short");
+        shell.fails(ExitCode.INVALID, "import cut_back lake/cut/data", "cut short");
+        try (var files = Files.list(folder.resolve("lake/cut/data"))) {
+            String pattern =
+                    files.filter(file -> Files.isRegularFile(file) && file.toString().endsWith(".parquet")).map(Path::toString).collect(Collectors.joining(" "));
+            shell.fails(ExitCode.INVALID, "import cut_back " + pattern, "unfinished-export");
+        }
+
+        shell.ok("export cut lake/whole");
+        shell.ok("import cut_back lake/whole/data");
+        assertThat(shell.rows("scan cut_back")).containsExactlyInAnyOrder("0", "1", "2");
     }
 
     private static void create(String table, String key) {

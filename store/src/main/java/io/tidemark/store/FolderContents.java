@@ -46,6 +46,12 @@ record FolderContents(ObjectStore store, ImportPolicy policy, String folder) {
         new TableLogs(store, policy::allows).objection(folder, listed).ifPresent(why -> {
             throw refuse(why);
         });
+        for (ObjectInfo file : listed) {
+            if (file.location().endsWith("/" + ImportPolicy.UNFINISHED_EXPORT)) {
+                throw refuse(file.location() + " shows that an export is still running there or was cut short, so rows"
+                        + " are missing. Wait for it, or export again into an empty folder.");
+            }
+        }
         Set<String> putAside = partitionsPutAside(listed);
         List<String> files = listed.stream()
                 .filter(file -> holdsRows(file, putAside))

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which files may be taken in place, and gives each of them one spelling. */
 public final class ImportPolicy {
+    /** Lies among an export's data files until they are all there. It is no Parquet, so that any reader of the folder fails. */
+    public static final String UNFINISHED_EXPORT = "unfinished-export.parquet";
 
     private final List<String> allowed;
     private final List<String> own;

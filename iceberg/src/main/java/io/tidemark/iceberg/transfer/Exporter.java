@@ -18,6 +18,7 @@ import io.tidemark.iceberg.metadata.MetadataJson;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.iceberg.read.ExportInventory;
+import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.ObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -37,6 +38,7 @@ public final class Exporter {
     private static final int CACHE_BYTES = 8 << 20;
     private static final int PARALLEL_COPIES = 4;
     private static final int MANIFEST_FILES = 4_096;
+    private static final String UNFINISHED = "data/" + ImportPolicy.UNFINISHED_EXPORT;
 
     /** What was written. */
     public record Exported(String metadataLocation, int files, long rows) {}
@@ -80,6 +82,13 @@ public final class Exporter {
         }
         Predicate<LiveFile> inPlace =
                 file -> !copyData && inventory.outlastsTheTable(file.data().location());
+        // One file appears whole or not at all.
+        boolean inSteps = files.stream().filter(inPlace.negate()).count() > 1;
+        if (inSteps) {
+            target.put(
+                    UNFINISHED,
+                    "This export has not finished, so rows are missing.\n".getBytes(StandardCharsets.UTF_8));
+        }
         List<List<Manifest.Entry>> entries =
                 scheduler.map(IntStream.range(0, files.size()).boxed().toList(), PARALLEL_COPIES, i -> {
                     LiveFile file = files.get(i);
@@ -97,6 +106,9 @@ public final class Exporter {
                                     new Manifest.Entry(data, 1),
                                     new Manifest.Entry(folder.deletes(data, i, file.deleted()), 1));
                 });
+        if (inSteps) {
+            target.delete(List.of(UNFINISHED));
+        }
         long now = scheduler.nowMillis();
         List<MetadataJson.Listed> snapshot = metadata.currentSnapshot() == null
                 ? List.of()
