@@ -211,6 +211,23 @@ class ImportedValuesTest {
         assertThat(shell.rows("scan " + table)).containsExactlyInAnyOrder("1,1", "2,2", "3,3", "4,1", "5,4", "6,1");
     }
 
+    @Test
+    void noPartitionAcceptsAMissingFileWhosePathIsErased() throws IOException {
+        save("veiled/day=1/part-aaa", "id:long", "{\"id\":1}");
+        Path old = save("veiled/day=2/part-aaa", "id:long", "{\"id\":2}");
+        shell.ok("import veiled lake/veiled");
+        shell.ok("compact veiled");
+        Files.move(old, old.resolveSibling("part-bbb.parquet"));
+        shell.ok("clean veiled --retain 0s --purge");
+        save("veiled/day=3/part-aaa", "id:long", "{\"id\":3}");
+
+        String command = "import veiled lake/veiled/day=";
+        shell.fails(ExitCode.INVALID, command + "3 --accept-missing", "path is erased", "--accept-missing-in");
+        shell.fails(ExitCode.INVALID, command + "2", "path is erased");
+        shell.ok(command + "3 --accept-missing-in lake/veiled");
+        assertThat(shell.rows("scan veiled")).containsExactlyInAnyOrder("1,1", "2,2", "3,3");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"monday", "orders/store=7"})
     void aPlainFolderHidesNoLevelFromAKeyedTable(String between) throws IOException {

@@ -17,10 +17,12 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.store.Locations;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -61,6 +63,12 @@ public final class ImportCommand extends CommittingCommand {
                     "Say for good that the originals which are missing there now, and which the table no longer reads, are gone on purpose.")
     private boolean acceptMissing;
 
+    @Option(
+            names = "--accept-missing-in",
+            paramLabel = "FOLDER",
+            description = "The same for another folder and all below it, which is not imported.")
+    private List<String> acceptMissingIn = new ArrayList<>();
+
     @Mixin
     private NewTableOptions options;
 
@@ -86,8 +94,8 @@ public final class ImportCommand extends CommittingCommand {
                     id -> importWhole(client, table, id));
             return;
         }
-        if (acceptMissing) {
-            int accepted = places.stream()
+        if (acceptMissing || !acceptMissingIn.isEmpty()) {
+            int accepted = Stream.concat(places.stream().filter(_ -> acceptMissing), acceptMissingIn.stream())
                     .mapToInt(place -> client.acceptMissingFiles(uriOf(place), table.name()))
                     .sum();
             terminal().err().println("Accepted " + Words.count(accepted, "missing file") + ".");

@@ -98,8 +98,8 @@ public final class MissingOriginals {
     }
 
     /**
-     * Those of {@link #all} that may have lain in a place, which is a folder or a file beside them. An owner who speaks for one
-     * folder says nothing of another, unless that can no longer be named.
+     * Those of {@link #all} that must have lain in a place, which is a folder or a file beside them. An owner who speaks for one
+     * folder says nothing of another, unless that can no longer be named. A veiled file may have been in any partition.
      */
     public Stream<String> allAt(String place, ImportPolicy policy) {
         boolean isFile = !place.endsWith("/") && node.store().stat(place).isPresent();
@@ -107,9 +107,7 @@ public final class MissingOriginals {
         return all(Set.of())
                 .filter(name -> isSignOfLoss(name)
                         || !policy.allows(name)
-                        || folders.has(Folders.of(name))
-                        || (new Released(name, 0, 0).veiled()
-                                && folders.common().startsWith(Folders.of(name))));
+                        || (folders.has(Folders.of(name)) && !(isFile && new Released(name, 0, 0).veiled())));
     }
 
     private boolean isSignOfLoss(String name) {

@@ -60,7 +60,8 @@ public record MissingFiles(Storage node, Server server, TableState table) {
                                     .collect(Collectors.joining(", "))
                             + (missing.size() > MOST_NAMED_FILES ? " and more" : "")
                             + ". Give a renamed file its name back, and delete an overwritten file's rows from the table."
-                            + " Then, or if they were deleted on purpose, run `tidemark import` once with --accept-missing for the folder that had them.");
+                            + " Then, or if they were deleted on purpose, run `tidemark import` once with --accept-missing for the folder that had them,"
+                            + " or with --accept-missing-in and that folder. For an erased path, that is the folder named here.");
         }
     }
 
