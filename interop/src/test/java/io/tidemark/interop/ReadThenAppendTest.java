@@ -254,6 +254,33 @@ class ReadThenAppendTest extends WithJavaCatalog {
         assertThat(cluster.scan(name)).containsExactly(List.of("0", "own"));
     }
 
+    /** Spark empties its cache when it commits, and a refusal has told its user to. */
+    @ParameterizedTest
+    @CsvSource({"upserts,spark,true", "default,spark,true", "'writers,upserts',spark,false", "upserts,trino,false"})
+    void sparkMayHaveCachedAnyScanSinceItsLastCommit(String warehouse, String engine, boolean refused)
+            throws IOException {
+        String name = ("cached_" + warehouse + engine).replace(',', '_');
+        create(name, KEYED);
+        otherWrites(name, 1);
+        var writer = cluster.client.table(name).writer();
+        try (RESTCatalog session = StockClients.connect(cluster.url(0), Map.of("warehouse", warehouse))) {
+            scan(session.loadTable(name(name)));
+            writer.delete("first", List.<Object[]>of(new Object[] {0}));
+            scan(session.loadTable(name(name)));
+            otherWrites(name, 2);
+            if (refused) {
+                assertThatThrownBy(() -> insertAs(engine, session.loadTable(name(name)), 0))
+                        .hasMessageContaining("bring back the row with the key (id=0)");
+            }
+            insertAs(engine, session.loadTable(name(name)), 0);
+
+            scan(session.loadTable(name(name)));
+            writer.delete("second", List.<Object[]>of(new Object[] {1}));
+            insertAs(engine, session.loadTable(name(name)), 3);
+            insertAs(engine, session.loadTable(name(name)), 1);
+        }
+    }
+
     @Test
     void aRestoreByTimeTravelPassesWhenItIsRunAgain() throws IOException {
         long before = create("restored", KEYED).currentSnapshot().snapshotId();

@@ -497,6 +497,9 @@ public final class IcebergCatalog {
         Handle anew = Handle.of(loaded.metadata());
         Optional<Handle> open = call.handle().filter(_ -> occasion == Occasion.REFRESH);
         SessionReads reads = new SessionReads(Cookies.of(call.headers), loaded.table());
+        if (occasion == Occasion.COMMIT) {
+            reads.noteEmptyCache(anew.loadedAt());
+        }
         boolean java = call.dialect == Dialect.JAVA;
         JsonNode metadata = java ? reads.marked(loaded.metadata()) : loaded.metadata();
         return call.leaving(

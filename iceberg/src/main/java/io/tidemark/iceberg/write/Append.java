@@ -212,9 +212,18 @@ final class Append {
         if (!summary.ofStatement()) {
             return Optional.empty();
         }
-        return summary.bySpark() && sender.hidesItsReads(state) && !sender.onlyWrites()
-                ? Optional.of(state.horizon())
-                : oldestRead(state, files, sender);
+        Optional<Long> read = oldestRead(state, files, sender);
+        if (!summary.bySpark() || sender.onlyWrites()) {
+            return read;
+        }
+        if (sender.hidesItsReads(state)) {
+            return Optional.of(state.horizon());
+        }
+        // Most such scans were plain queries, so one that has expired is no reason to refuse every key.
+        Stream<Long> cached = new SessionReads(sender.cookies(), state.header())
+                .cached()
+                .map(instant -> Math.max(instant, state.horizon()));
+        return Stream.concat(read.stream(), cached).min(Long::compare);
     }
 
     /** The earliest instant that it may have read. */

@@ -21,6 +21,9 @@ import java.util.stream.Stream;
  * the last scan of an earlier snapshot. An engine takes that spec when it plans a write, and its manifests name it. So the
  * statement can have made only the scans with higher numbers.
  *
+ * <p>Spark can also take rows from its cache, with no scan. It empties that when it commits to the table, so its statement may
+ * rest on any scan since the session's last commit.
+ *
  * <p>Each scan is the name of a cookie of its own, so that replies which cross lose none.
  */
 public final class SessionReads {
@@ -35,7 +38,7 @@ public final class SessionReads {
     private static final int KEPT_APART = 4;
 
     private static final String PREFIX = Cookies.PREFIX + "read.";
-    private static final Pattern FACT = Pattern.compile("(since|[0-9]{1,8})\\.([0-9]{1,18})");
+    private static final Pattern FACT = Pattern.compile("(since|uncached|[0-9]{1,8})\\.([0-9]{1,18})");
 
     private final TableHeader table;
     private final String prefix;
@@ -44,6 +47,8 @@ public final class SessionReads {
     private final NavigableMap<Integer, Long> scans = new TreeMap<>();
     /** No statement that still runs began before this instant, so a scan of an earlier snapshot is time travel. */
     private long since = Long.MAX_VALUE;
+    /** The number of the last scan whose rows are in no cache, or whose session has been told to refresh them. */
+    private int uncached;
 
     public SessionReads(Cookies cookies, TableHeader table) {
         this.table = table;
@@ -57,6 +62,8 @@ public final class SessionReads {
                     long instant = Long.parseLong(fact.group(2));
                     if (fact.group(1).equals("since")) {
                         since = Math.min(since, instant);
+                    } else if (fact.group(1).equals("uncached")) {
+                        uncached = Math.max(uncached, Math.clamp(instant, 0, Integer.MAX_VALUE));
                     } else {
                         scans.merge(Integer.valueOf(fact.group(1)), instant, Math::min);
                     }
@@ -108,6 +115,17 @@ public final class SessionReads {
     /** So that a statement which restores rows by time travel passes when it is run again. */
     public void noteRefusal(long loadedAt) {
         since = loadedAt;
+        noteEmptyCache(loadedAt);
+    }
+
+    /** The session has committed, and now has the table as of this instant. */
+    public void noteEmptyCache(long loadedAt) {
+        uncached = Math.max(uncached, markOf(loadedAt));
+    }
+
+    /** The instants of which Spark may have rows in its cache. */
+    Stream<Long> cached() {
+        return after(uncached);
     }
 
     /** The instants that a statement may have read, if its files have this partition spec. */
@@ -152,9 +170,11 @@ public final class SessionReads {
         if (!matter() || table.level() < LEVEL) {
             return List.of();
         }
-        List<String> names = Stream.concat(
+        List<String> names = Stream.of(
                         Stream.of(prefix + "since." + since).filter(_ -> since != Long.MAX_VALUE),
+                        Stream.of(prefix + "uncached." + uncached).filter(_ -> uncached > 0),
                         scans.entrySet().stream().map(scan -> prefix + scan.getKey() + "." + scan.getValue()))
+                .flatMap(facts -> facts)
                 .toList();
         return Stream.concat(
                         names.stream().filter(name -> !received.contains(name)).map(name -> name + "=1"),
