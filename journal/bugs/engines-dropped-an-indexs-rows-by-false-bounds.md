@@ -17,7 +17,7 @@
 
 **Cost.** It was not measured. Spark reads the manifests or Delta's log a second time if a match lies in a file that its plan lacks. A `DELETE` by metadata asks for one plan. An engine that reads a matching file reads all its row groups, also where the bounds were true.
 
-**What is left.** Delta's `DELETE`, `UPDATE` and `MERGE` choose their files by the log's bounds inside the command. With no such file they plan no scan, so the connector is never called, and they fail on a file that they did not choose. `iceberg/97` shows it. The cause was read, and no fix was built: it would have to replace those commands' choice of files. Iceberg also still drops a whole file whose false bounds say that every row matches, as it does with no connector.
+**What is left.** Delta's `DELETE`, `UPDATE` and `MERGE` choose their files by the log's bounds inside the command. With no such file they plan no scan, so the connector is never called, and they fail on a file that they did not choose. `iceberg/97` shows it. That was [fixed later](deltas-changes-believed-false-bounds.md). Iceberg also still drops a whole file whose false bounds say that every row matches, as it does with no connector.
 
 **Tests.** `SqlIndexesTest.falseBoundsHideNothingThatAnIndexHasFound` and `falseBoundsInDeltasLogHideNothingFromAQuery`.
 

@@ -2,6 +2,7 @@
 
 --control gives true bounds.
 """
+# Fixed.
 
 import json
 

@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Spark and Trino manage and use the indexes of tables in one catalog, which all three call by other names. */
 @Tag("slow")
@@ -479,14 +480,16 @@ class SqlIndexesTest {
         }
     }
 
-    @Test
-    void falseBoundsInDeltasLogHideNothingFromAQuery() throws IOException {
-        Path place = folder.resolve("lake/false bounds");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void falseBoundsInDeltasLogHideNothingFromAQueryOrAChange(boolean vectors) throws IOException {
+        Path place = folder.resolve("lake/false bounds " + vectors);
         String table = "delta.`" + place + "`";
         spark.sql("CREATE TABLE " + table + " USING delta PARTITIONED BY (part)"
+                + " TBLPROPERTIES ('delta.enableDeletionVectors' = " + vectors + ")"
                 + " AS SELECT id, concat('X', id) depot, 0 part FROM range(100, 20000, 1, 1)");
         StringBuilder commit = new StringBuilder();
-        for (int part = 1; part <= 3; part++) {
+        for (int part = 1; part <= 5; part++) {
             commit.append("""
                     {"add": {"path": "%d/a%%20b+.parquet", "partitionValues": {"part": "%d"}, "size": %d, "modificationTime": 1, \
                     "dataChange": true, "stats": "{'numRecords': 3, 'minValues': {'depot': 'EDI'}, 'maxValues': {'depot': '%s'}, 'nullCount': {'depot': 0}}"}}
@@ -499,7 +502,7 @@ class SqlIndexesTest {
         Files.writeString(place.resolve("_delta_log/%020d.json".formatted(1)), commit);
         String query = " FROM " + table + " WHERE depot = 'YRK' AND part = 2";
         assertThat(spark.sql("SELECT id" + query).rows()).isEmpty();
-        client.followDelta("false_bounds", place.toUri().toString(), null)
+        client.followDelta("false_bounds_" + vectors, place.toUri().toString(), null)
                 .createIndex(IndexDefinition.of("depot", "depot"))
                 .awaitReady();
 
@@ -512,6 +515,17 @@ class SqlIndexesTest {
         assertThat(spark.sql("SELECT id, _metadata.file_name" + query.replace("part = 2", "part = 3"))
                         .rows())
                 .hasSize(1);
+
+        throughAnIndex("DELETE FROM " + table + " WHERE depot = 'YRK' AND part = 1");
+        throughAnIndex("UPDATE " + table + " SET id = 4 WHERE depot = 'YRK' AND part = 2");
+        String merge = "MERGE INTO " + table + " USING (SELECT 'YRK' k) ON depot = k AND ";
+        throughAnIndex(merge + "depot > 'Y' AND part = 4 WHEN MATCHED THEN UPDATE SET id = 5"
+                + " WHEN NOT MATCHED THEN INSERT (id, depot, part) VALUES (100, k, 4)");
+        throughAnIndex(merge + "part = 5 WHEN MATCHED AND depot > 'Y' THEN UPDATE SET id = 6");
+        assertThat(spark.sql("SELECT part, sum(id) FROM " + table + " WHERE part > 0 GROUP BY part ORDER BY part")
+                        .rows())
+                .map(row -> String.join(":", row))
+                .containsExactly("1:3", "2:7", "3:6", "4:8", "5:9");
     }
 
     /** No index alone has few enough rows for the AND or the count, and both engines would rather scan. */

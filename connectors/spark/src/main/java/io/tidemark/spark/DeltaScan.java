@@ -98,9 +98,24 @@ final class DeltaScan implements SourceScan<AddFile> {
     @Override
     public Optional<Source> searchedTable() {
         return !leaf.isStreaming() && (relation.location() instanceof PreparedDeltaFileIndex || isOfTransaction())
-                ? Optional.of(
-                        Source.delta(index().metadata().id(), index().path().toString()))
+                ? Optional.of(table())
                 : Optional.empty();
+    }
+
+    private Source table() {
+        return Source.delta(index().metadata().id(), index().path().toString());
+    }
+
+    boolean hasIndexes() {
+        try {
+            return !Settings.indexesOf(table(), leaf.conf()).list().isEmpty();
+        } catch (NoIndex turnedOff) {
+            return false;
+        }
+    }
+
+    boolean isPartition(Attribute attribute) {
+        return Arrays.stream(index().partitionSchema().fieldNames()).anyMatch(attribute.name()::equalsIgnoreCase);
     }
 
     /** Subclasses, and lists outside a transaction, may have files of other versions. */

@@ -1,5 +1,6 @@
 package io.tidemark.spark;
 
+import io.tidemark.connector.IndexRequired;
 import java.util.Optional;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Subquery;
@@ -31,7 +32,13 @@ final class IndexRule extends Rule<LogicalPlan> {
         }
         LogicalPlan narrowed = plan;
         try {
-            narrowed = DeleteWriters.spread(Narrowing.of(plan));
+            // By its name, so that Delta's classes are loaded only where it is installed.
+            narrowed = plan.getClass().getName().startsWith("org.apache.spark.sql.delta.commands.")
+                    ? DeltaChanges.withAllMatches(plan)
+                    : plan;
+            narrowed = DeleteWriters.spread(Narrowing.of(narrowed));
+        } catch (IndexRequired refusal) {
+            throw refusal;
         } catch (RuntimeException | LinkageError e) {
             LOG.warn("Cannot use indexes for this query", e);
         }

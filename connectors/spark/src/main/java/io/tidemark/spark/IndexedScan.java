@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 /** Asks Tidemark about one scan, and makes what replaces it. Whatever goes wrong, the scan stays as it was. */
 final class IndexedScan<F> {
     private static final Logger LOG = LoggerFactory.getLogger(IndexedScan.class);
+    private static final Set<String> NO_ANSWER = Set.of("snapshot_unknown", "unavailable");
 
     private final SourceScan<F> scan;
     private final Statement statement;
@@ -87,7 +88,7 @@ final class IndexedScan<F> {
     private LogicalPlan narrow(List<Demand> demands, Function<Conditions, Optional<Conditions.Said>> saying) {
         PlanClient client = Settings.of(scan.leaf().conf()).client();
         boolean required = Settings.requiresIndex(scan.leaf().conf());
-        Indexes indexes = required ? client.currentIndexes(scan.source()) : client.indexes(scan.source());
+        Indexes indexes = Settings.indexesOf(scan.source(), scan.leaf().conf());
         if (indexes.list().isEmpty()) {
             throw new NoIndex(String.valueOf(indexes.reason()));
         }
@@ -125,7 +126,11 @@ final class IndexedScan<F> {
         if (plan instanceof Plan.Files files) {
             return ofFiles(files, demands, indexes.fieldsOf(files.indexes())::contains);
         }
-        throw new NoIndex(((Plan.NoHelp) plan).message());
+        Plan.NoHelp none = (Plan.NoHelp) plan;
+        if (required && NO_ANSWER.contains(none.reason()) && scan.goesByBoundsOf(field -> true)) {
+            Requirement.noteNoAnswer(scan);
+        }
+        throw new NoIndex(none.message());
     }
 
     /** No bound of a doubted field keeps the scan, or a rewrite that it searches for, from a file with matches. */
@@ -220,7 +225,7 @@ final class IndexedScan<F> {
         LOG.info("{}", line);
         Requirement.met(scan, replacement);
         if (restored) {
-            MetadataDeletes.noteRestoredFiles(replacement);
+            HiddenMatches.noteRestoredFiles(replacement);
         }
         return Explanation.note(replacement, List.of(line));
     }

@@ -1,6 +1,5 @@
 package io.tidemark.spark;
 
-import io.tidemark.connector.IndexRequired;
 import java.util.List;
 import java.util.Optional;
 import org.apache.spark.sql.catalyst.expressions.And;
@@ -9,11 +8,8 @@ import org.apache.spark.sql.catalyst.expressions.GreaterThanOrEqual;
 import org.apache.spark.sql.catalyst.expressions.IsNull;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.Murmur3Hash;
-import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTableWithFilters;
-import org.apache.spark.sql.catalyst.plans.logical.Filter;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
 import org.apache.spark.sql.catalyst.plans.logical.RowLevelWrite;
 import org.apache.spark.sql.catalyst.plans.logical.WriteDelta;
@@ -28,7 +24,6 @@ import org.apache.spark.sql.types.DataTypes;
  */
 final class MetadataDeletes {
     private static final TreeNodeTag<RowLevelWrite> BY_ROWS = new TreeNodeTag<>("tidemark.deleteByRows");
-    private static final TreeNodeTag<Boolean> RESTORED = new TreeNodeTag<>("tidemark.restored");
 
     private MetadataDeletes() {}
 
@@ -40,10 +35,6 @@ final class MetadataDeletes {
         }
     }
 
-    static void noteRestoredFiles(LogicalPlan scan) {
-        scan.setTagValue(RESTORED, true);
-    }
-
     /** Empty unless this is such a statement, and it would miss rows. */
     static Optional<LogicalPlan> replanned(LogicalPlan plan) {
         if (!(plan instanceof DeleteFromTableWithFilters delete)
@@ -51,20 +42,9 @@ final class MetadataDeletes {
             return Optional.empty();
         }
         RowLevelWrite write = delete.table().getTagValue(BY_ROWS).get();
-        return write.condition().references().nonEmpty() && missesFiles(write.condition(), delete.table())
+        return HiddenMatches.exist(write.condition(), delete.table())
                 ? Optional.of(optimized(byRows(write)))
                 : Optional.empty();
-    }
-
-    private static boolean missesFiles(Expression condition, LogicalPlan table) {
-        List<NamedExpression> named =
-                List.copyOf(Scala.list(condition.references().toSeq()));
-        try {
-            return Scala.nodes(optimized(new Project(Scala.seq(named), new Filter(condition, table))))
-                    .anyMatch(node -> node.getTagValue(RESTORED).isDefined());
-        } catch (IndexRequired noIndexFits) {
-            return false;
-        }
     }
 
     /** Spark deletes by metadata only if it can hand the source all of the condition, so that gets a true part which it cannot. */

@@ -18,6 +18,7 @@ final class Requirement {
     static final String SETTING = "spark.tidemark.require-index";
 
     private static final TreeNodeTag<Boolean> MET = new TreeNodeTag<>("tidemark.indexed");
+    private static final TreeNodeTag<Boolean> NO_ANSWER = new TreeNodeTag<>("tidemark.noAnswer");
 
     /** A change finds its rows in one query, and rewrites their files in another, which needs no index. */
     private static final Map<Object, Set<Source>> FOUND_BY_CHANGES = Collections.synchronizedMap(new WeakHashMap<>());
@@ -31,6 +32,11 @@ final class Requirement {
                 .ifPresent(change -> FOUND_BY_CHANGES
                         .computeIfAbsent(change, unused -> Collections.synchronizedSet(new HashSet<>()))
                         .add(scan.source()));
+    }
+
+    /** An index fits and has not answered, so false bounds may be why the scan has no file. */
+    static void noteNoAnswer(SourceScan<?> scan) {
+        scan.leaf().setTagValue(NO_ANSWER, true);
     }
 
     static void check(LogicalPlan plan) {
@@ -53,13 +59,19 @@ final class Requirement {
                 && SourceScan.of(filter.child()).filter(SourceScan::isRewritten).isPresent();
     }
 
+    private static boolean lacksAnIndex(SourceScan<?> scan) {
+        return scan.leaf().getTagValue(NO_ANSWER).isDefined()
+                ? scan.files().isEmpty() || scan.readsStoredFiles()
+                : !HiddenMatches.areAskedFor() && scan.readsStoredFiles();
+    }
+
     private static void check(SourceScan<?> scan) {
         Optional<Source> table = scan.searchedTable()
                 .filter(source -> scan.change()
                         .map(FOUND_BY_CHANGES::get)
                         .filter(found -> found.contains(source))
                         .isEmpty());
-        if (table.isPresent() && scan.readsStoredFiles()) {
+        if (table.isPresent() && lacksAnIndex(scan)) {
             String reason = Explanation.linesOf(scan.leaf()).stream()
                     .map(line -> line.substring(scan.name().length() + 2))
                     .findFirst()

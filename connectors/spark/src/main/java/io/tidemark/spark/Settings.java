@@ -1,6 +1,8 @@
 package io.tidemark.spark;
 
+import io.tidemark.connector.Indexes;
 import io.tidemark.connector.PlanClient;
+import io.tidemark.connector.Source;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +29,11 @@ record Settings(String uri, @Nullable String token, Duration timeout) {
                     "Invalid " + Requirement.SETTING + " '" + value + "': use true or false");
         }
         return Boolean.parseBoolean(value);
+    }
+
+    static Indexes indexesOf(Source table, SQLConf conf) {
+        PlanClient client = of(conf).client();
+        return requiresIndex(conf) ? client.currentIndexes(table) : client.indexes(table);
     }
 
     /** Also while queries use no index. */
