@@ -9,3 +9,5 @@
 **Cost.** Two more requests for a checkpoint, off the lock, and one more put and stub for a trim. A load costs the same.
 
 **Test.** `TermsTest.anyOneObjectMayBeLostOrRotten` for `keys`, and `aCheckpointThatLandsAfterATrimCannotBeRead` with the twin's put held. `CheckpointPagesTest` counts the two requests.
+
+**Later: a bad sector.** A second reader saw that the twin was tried only after damage or loss, and a bad sector shows as `unavailable`. The read now goes through `Twins.either`, as for all other twins (`CheckpointPagesTest.keysThatCannotBeReadComeFromTheirTwin`).

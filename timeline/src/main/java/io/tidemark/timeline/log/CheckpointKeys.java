@@ -6,6 +6,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Twins;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +27,6 @@ record CheckpointKeys(ObjectStore store, String folder) {
     static final String OWN = "checkpoint";
 
     private static final int LEVEL = 7;
-    private static final String TWIN = ".twin";
     private static final int NAMES_PER_LISTING = 16;
     private static final Envelope KEYS = new Envelope("TMKY", 1);
     private static final Pattern LINE = Pattern.compile("(\\S+) ([0-9a-f]{64})");
@@ -49,7 +49,7 @@ record CheckpointKeys(ObjectStore store, String folder) {
                 .collect(Collectors.joining())
                 .getBytes(StandardCharsets.UTF_8));
         putWhole(locationOf(head.slot()), bytes, requireNewest);
-        putWhole(locationOf(head.slot()) + TWIN, bytes, requireNewest);
+        putWhole(Twins.of(locationOf(head.slot())), bytes, requireNewest);
         requireNewest.run();
         return own;
     }
@@ -69,11 +69,7 @@ record CheckpointKeys(ObjectStore store, String folder) {
 
     /** By name. One that has been destroyed is missing. */
     Map<String, String> read(long slot) {
-        try {
-            return readCopy(locationOf(slot));
-        } catch (DamagedObjectException flaw) {
-            return readCopy(locationOf(slot) + TWIN);
-        }
+        return Twins.either(() -> readCopy(locationOf(slot)), () -> readCopy(Twins.of(locationOf(slot))));
     }
 
     private Map<String, String> readCopy(String location) {
@@ -95,7 +91,7 @@ record CheckpointKeys(ObjectStore store, String folder) {
     /** The locations of those that have not been destroyed, newest first. */
     List<String> before(long slot) {
         List<String> found = new ArrayList<>();
-        for (String after = locationOf(slot) + TWIN; ; after = found.getLast()) {
+        for (String after = Twins.of(locationOf(slot)); ; after = found.getLast()) {
             List<ObjectInfo> page = store.listAfter(folder, after, NAMES_PER_LISTING);
             page.stream().filter(CheckpointKeys::hasKeys).forEach(key -> found.add(key.location()));
             if (page.size() < NAMES_PER_LISTING || !hasKeys(page.getLast())) {
@@ -105,7 +101,7 @@ record CheckpointKeys(ObjectStore store, String folder) {
     }
 
     boolean isBefore(long slot, String location) {
-        return location.startsWith(folder) && LogNames.countedDown(location.replace(TWIN, "")) < slot;
+        return location.startsWith(folder) && LogNames.countedDown(location.replace(Twins.of(""), "")) < slot;
     }
 
     private static boolean hasKeys(ObjectInfo found) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
@@ -18,7 +19,9 @@ import io.tidemark.timeline.state.TableState;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -34,9 +37,13 @@ class CheckpointPagesTest {
 
     private final MemoryStore objects = new MemoryStore();
     private final AtomicInteger requests = new AtomicInteger();
+    private final Set<Object> unreadable = new HashSet<>();
     private final ObjectStore store = (ObjectStore) Proxy.newProxyInstance(
             getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
                 requests.incrementAndGet();
+                if (method.getName().equals("get") && unreadable.contains(arguments[0])) {
+                    throw ErrorCode.UNAVAILABLE.error("A bad sector");
+                }
                 try {
                     return method.invoke(objects, arguments);
                 } catch (InvocationTargetException e) {
@@ -151,6 +158,15 @@ class CheckpointPagesTest {
         assertSame(read(2), later);
         assertThat(before.stream().filter(key -> !keys().contains(key)).map(key -> key.split("[- ]")[0]))
                 .containsExactly("checkpoint", "files");
+    }
+
+    @Test
+    void keysThatCannotBeReadComeFromTheirTwin() {
+        TableState raised = LargeTables.apply(table, new LevelRaised(7));
+        write(log, 1, raised);
+        unreadable.add(objects.list("log/t/keys/", 1).getFirst().location());
+
+        assertSame(read(1), raised);
     }
 
     private List<String> keys() {
