@@ -6,4 +6,4 @@ Seed 498 failed, at the commit "Run CI's history check on MinIO with four drives
 
 **Fix.** Before it calls an object lost, a run looks for it by name, and makes another pass if it is there. The simulation is unchanged.
 
-**Test.** That seed passes with only this change. Later changes have given it other events, so no test holds the case now.
+**Test.** That seed passes with only this change. Later changes have given it other events, so `BackupsTest.anObjectThatListingsLackForAWhile…` now scripts the case.

@@ -147,6 +147,12 @@ public final class Faults {
         return true;
     }
 
+    /** The same until the result is run. */
+    public Runnable unlist(String location) {
+        unlisted.add(location);
+        return () -> unlisted.remove(location);
+    }
+
     List<String> unlisted() {
         return unlisted;
     }

@@ -127,6 +127,24 @@ class BackupsTest {
     }
 
     @Test
+    void anObjectThatListingsLackForAWhileIsNotCalledLost() {
+        Story.tell(Story.TAGGED, story -> {
+            BackupCheck place = placeOf(story);
+            String file = story.fileOf(story.write(row(1, "a")));
+            Runnable relist = story.cluster.faults().unlist(file);
+            Hold look = story.hold(COPY_OF_A_FILE);
+            CompletableFuture<BackupReport> run = story.meanwhile(client -> backUp(story, client, place));
+            awaitEither(story, look, run);
+
+            relist.run();
+            look.release();
+
+            assertThat(story.outcomeOf(run).tables()).hasSize(1);
+            assertThat(place.objects().stat(file)).isPresent();
+        });
+    }
+
+    @Test
     void aRottenOutputDoesNotReplaceItsSoundInputs() {
         Story.tell(Story.TAGGED, story -> {
             BackupCheck place = placeOf(story);
