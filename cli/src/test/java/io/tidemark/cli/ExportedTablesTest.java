@@ -106,8 +106,10 @@ class ExportedTablesTest {
         shell.fails(ExitCode.INVALID, "import cut_back lake/cut", "cut short");
         shell.fails(ExitCode.INVALID, "import cut_back lake/cut/data", "cut short");
         try (var files = Files.list(folder.resolve("lake/cut/data"))) {
-            String pattern =
-                    files.filter(file -> Files.isRegularFile(file) && file.toString().endsWith(".parquet")).map(Path::toString).collect(Collectors.joining(" "));
+            String pattern = files.filter(
+                            file -> Files.isRegularFile(file) && file.toString().endsWith(".parquet"))
+                    .map(Path::toString)
+                    .collect(Collectors.joining(" "));
             shell.fails(ExitCode.INVALID, "import cut_back " + pattern, "unfinished-export");
         }
 
