@@ -31,10 +31,10 @@ import org.jspecify.annotations.Nullable;
  * is how a table is taken in, and how it goes on after a gap, a rollback or a repair. One thread at a time uses it.
  */
 final class Reconciler {
-    private static final double ENTRIES_PER_TASK = 20_000;
-    private static final double LEAST_ENTRIES_PER_TASK = 2_000;
+    /** So many take a moment. Such tasks are spread over all workers, and do not wait for slots that footers have taken. */
+    private static final double ENTRIES_OF_A_QUICK_TASK = 5_000;
 
-    private static final int LISTING_TASKS_AT_ONCE = 64;
+    private static final int LISTING_TASKS_AT_ONCE = 256;
     private static final double ENTRIES_AT_ONCE = 320_000;
 
     /**
@@ -206,20 +206,20 @@ final class Reconciler {
     /** A few tasks at a time, and the oldest parts first, so that a later snapshot's list mostly begins in the same way. */
     Listing entriesOf(SourceSnapshot snapshot, String layout) {
         long most = mostFiles();
-        List<SourcePart> parts = workers.run(new ListParts(layout, snapshot.listing()), true).list().stream()
-                .sorted(Comparator.comparingLong(SourcePart::sequence))
-                .toList();
+        int slots = term.board().slots();
+        boolean divided = term.state().header().level() >= SourcePart.LEVEL_OF_RANGES;
+        List<SourcePart> parts =
+                workers.run(new ListParts(layout, snapshot.listing(), divided ? slots : 0), true).list().stream()
+                        .sorted(Comparator.comparingLong(SourcePart::sequence))
+                        .toList();
         // A task that has stopped early has read too much, so its list is refused.
         long stopAt = (most + 1) * ReadParts.WEIGHT_OF_A_FILE;
-        double perTask = Math.clamp(
-                parts.stream().mapToDouble(SourcePart::files).sum()
-                        / Math.max(1, term.board().slots()),
-                LEAST_ENTRIES_PER_TASK,
-                ENTRIES_PER_TASK);
+        double perTask = ListParts.entriesPerTask(parts, slots);
+        boolean quick = parts.stream().allMatch(part -> Math.max(perTask, part.files()) <= ENTRIES_OF_A_QUICK_TASK);
         List<ReadParts> tasks = Groups.packed(parts, part -> part.files() / perTask).stream()
                 .map(group -> new ReadParts(layout, group, stopAt))
                 .toList();
-        double entriesAtOnce = Math.clamp(most / 2.0, ENTRIES_PER_TASK, ENTRIES_AT_ONCE);
+        double entriesAtOnce = Math.clamp(most / 2.0, ListParts.MOST_ENTRIES_PER_TASK, ENTRIES_AT_ONCE);
         List<List<ReadParts>> rounds = Groups.packed(
                 tasks,
                 task -> Math.max(
@@ -232,7 +232,8 @@ final class Reconciler {
                         .sum(),
                 taker -> {
                     for (List<ReadParts> round : rounds) {
-                        try (Workers.Begun<ReadParts.Entries> begun = workers.begin(round, tasks.size() == 1)) {
+                        try (Workers.Begun<ReadParts.Entries> begun =
+                                workers.begin(round, quick || tasks.size() == 1)) {
                             // Footers are read as soon as the first entries are here.
                             for (int task = 0; task < round.size(); task++) {
                                 List<SourceFile> entries = begun.result(task).list();

@@ -22,14 +22,14 @@ record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String t
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
     /** Closing it withdraws the tasks that are left. */
-    record Begun<R>(Workers workers, List<? extends Task<R>> tasks, List<CompletableFuture<Result>> submitted)
+    record Begun<R>(Workers workers, List<CompletableFuture<Result>> submitted, List<CompletableFuture<R>> decoded)
             implements AutoCloseable {
         List<R> results() {
-            return IntStream.range(0, tasks.size()).mapToObj(this::result).toList();
+            return IntStream.range(0, decoded.size()).mapToObj(this::result).toList();
         }
 
         R result(int task) {
-            return workers.await(submitted.get(task)).get(tasks.get(task).resultType());
+            return workers.await(decoded.get(task));
         }
 
         @Override
@@ -62,11 +62,17 @@ record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String t
     }
 
     private <R> Begun<R> begin(List<? extends Task<R>> tasks, TaskGroup group) {
+        List<CompletableFuture<Result>> submitted = tasks.stream()
+                .map(task -> board.submit(tableId, task, group, null))
+                .toList();
+        // Each on the thread that brings it, since one thread would take seconds for a large table's entries.
         return new Begun<>(
                 this,
-                tasks,
-                tasks.stream()
-                        .map(task -> board.submit(tableId, task, group, null))
+                submitted,
+                IntStream.range(0, tasks.size())
+                        .mapToObj(task -> submitted
+                                .get(task)
+                                .thenApply(result -> result.get(tasks.get(task).resultType())))
                         .toList());
     }
 

@@ -21,6 +21,11 @@ public interface SourceReader extends DeleteRule {
     /** Together they hold every data file and delete file of the snapshot. */
     List<SourcePart> parts(String listing);
 
+    /** Up to so many parts that have this one's files in its order, and are only for {@link #files}. */
+    default List<SourcePart> divide(SourcePart part, int pieces) {
+        return List.of(part);
+    }
+
     /** By location, the number of the commit that added each of a snapshot's data files after this one, as far as the source tells. */
     default Map<String, Long> addedAfter(long sequence, String listing) {
         return Map.of();

@@ -66,9 +66,19 @@ record IcebergReader(Manifests manifests, ObjectStore store, Scheduler scheduler
     }
 
     @Override
+    public List<SourcePart> divide(SourcePart part, int pieces) {
+        return ManifestSlice.divide(part, pieces, store, manifests.io().locate(part.path()));
+    }
+
+    @Override
     public List<SourceFile> files(SourcePart part, Predicate<SourceFile> goesOn) {
         List<SourceFile> files = new ArrayList<>();
-        manifests.read(part, entry -> files.add(manifests.describe(entry)) && goesOn.test(files.getLast()));
+        Manifests from = part.range() instanceof SourcePart.Range range
+                ? new Manifests(
+                        manifests.layout(),
+                        new StoreFileIO(new ManifestSlice(store, part.size(), range), manifests.io()::locate))
+                : manifests;
+        from.read(part, entry -> files.add(manifests.describe(entry)) && goesOn.test(files.getLast()));
         return files;
     }
 
