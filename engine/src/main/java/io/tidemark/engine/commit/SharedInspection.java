@@ -4,6 +4,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.dispatch.TaskBoard;
 import io.tidemark.engine.dispatch.TaskGroup;
+import io.tidemark.engine.job.FooterReads;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.task.Lane;
@@ -13,10 +14,13 @@ import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.schema.Schema;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
@@ -27,7 +31,8 @@ import java.util.stream.IntStream;
 
 /**
  * Shares the inspection of a large commit's files with the workers. They take groups of files from the front and the server
- * from the back, so a commit never waits for workers that are busy, lost or unable to read its files.
+ * from the back. It waits for them only while their results keep coming, so never for those that are busy, lost or unable to read
+ * the files.
  *
  * @param node {@linkplain NodeContext#during during} the take-in
  */
@@ -37,9 +42,10 @@ public record SharedInspection(Storage node, TaskBoard board, String tableId, Sc
     private static final int LEAST_FILES_PER_TASK = 32;
     private static final int MOST_FILES_PER_TASK = 512;
 
-    private static final int PARALLEL_SURVEYS = 1024;
+    /** Beside so many, the server would add little, and it has their results to take. */
+    private static final int SLOTS_THAT_NEED_NO_HELP = 32;
 
-    private static final int MOST_PARALLEL_SURVEYS_PER_TASK = 32;
+    private static final Duration LONGEST_WAIT_FOR_ANY_RESULT = Duration.ofSeconds(1);
 
     /** A file, and how its fields are to map to the table's columns. */
     public record Offer(String location, Binding binding) {
@@ -77,7 +83,7 @@ public record SharedInspection(Storage node, TaskBoard board, String tableId, Sc
             }
         }
         TakeIn takeIn = (TakeIn) node.store();
-        List<Group> inOrder = new ArrayList<>();
+        List<List<Group>> bySteps = new ArrayList<>();
         int slots = board.slots();
         for (List<String> step : steps) {
             List<List<String>> unread =
@@ -85,13 +91,16 @@ public record SharedInspection(Storage node, TaskBoard board, String tableId, Sc
                             .filter(some -> !some.stream().allMatch(takeIn::hasSurveyed))
                             .toList();
             AtomicInteger left = new AtomicInteger(unread.size());
-            unread.forEach(some -> inOrder.add(new Group(some, step, left)));
+            bySteps.add(unread.stream().map(some -> new Group(some, step, left)).toList());
         }
-        // S3 limits the requests to each prefix, and neighbours share theirs. So each slot reads in a stretch of its
-        // own.
-        List<Group> groups = Groups.interleaved(inOrder, Math.clamp(slots, 1, steps.size()));
-        int parallelism = Math.clamp(
-                PARALLEL_SURVEYS / Math.max(1, Math.min(slots, groups.size())), 1, MOST_PARALLEL_SURVEYS_PER_TASK);
+        // S3 limits the requests to each prefix, and neighbours share theirs.
+        // Only as many steps as there are slots are open at once, since a crash loses those.
+        int open = Math.clamp(slots, 1, steps.size());
+        List<Group> groups = Groups.ofSize(Groups.interleaved(bySteps, open), open).stream()
+                .flatMap(wave ->
+                        Groups.scattered(wave.stream().flatMap(List::stream).toList()).stream())
+                .toList();
+        int parallelism = FooterReads.inEachOf(Math.min(slots, groups.size()));
         // Beside commits the server leaves nearly all to the workers.
         try (var _ = node.scheduler().bound(() -> true)) {
             share(
@@ -165,16 +174,37 @@ public record SharedInspection(Storage node, TaskBoard board, String tableId, Sc
             BiPredicate<R, Integer> take,
             IntConsumer here) {
         TaskGroup group = new TaskGroup(Lane.BUILD, true);
-        List<CompletableFuture<Result>> results = tasks.stream()
-                .map(task -> board.submit(tableId, task, group, null))
+        Set<Integer> begun = ConcurrentHashMap.newKeySet();
+        List<CompletableFuture<Result>> results = IntStream.range(0, tasks.size())
+                .mapToObj(place -> board.submit(
+                        tableId,
+                        "",
+                        () -> {
+                            begun.add(place);
+                            return tasks.get(place);
+                        },
+                        group,
+                        null))
                 .toList();
+        board.seal(group);
+        AtomicInteger usable = new AtomicInteger();
         List<CompletableFuture<Boolean>> taken = IntStream.range(0, tasks.size())
                 .mapToObj(place -> results.get(place)
                         .thenApply(result -> result.failure() == null
-                                && take.test(result.get(tasks.get(place).resultType()), place)))
+                                && take.test(result.get(tasks.get(place).resultType()), place)
+                                && usable.incrementAndGet() > 0))
                 .toList();
         try {
+            int usableAtLastWait = 0;
             for (int last = tasks.size() - 1; last >= 0; last--) {
+                while (usable.get() > usableAtLastWait
+                        && (begun.contains(last) || board.slots() >= SLOTS_THAT_NEED_NO_HELP)) {
+                    int before = usable.get();
+                    if (node.scheduler().awaitDone(taken.get(last), LONGEST_WAIT_FOR_ANY_RESULT)) {
+                        break;
+                    }
+                    usableAtLastWait = before;
+                }
                 if (results.get(last).cancel(false) || !node.scheduler().await(taken.get(last))) {
                     here.accept(last);
                 }

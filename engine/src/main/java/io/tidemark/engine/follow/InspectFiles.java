@@ -17,25 +17,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param packFor the id of the table for whose builds it leaves the footers
  * @param shareOfAPage it is one of many that run at once
+ * @param readsOfAShare how many footers such a one reads at once, or 0 for the usual number
  */
 public record InspectFiles(
         String layout,
         Schema schema,
         List<SourceFile> files,
         @Nullable String packFor,
-        @Since(InspectFiles.LEVEL_OF_SHARES) boolean shareOfAPage)
+        @Since(InspectFiles.LEVEL_OF_SHARES) boolean shareOfAPage,
+        @Since(InspectFiles.LEVEL_OF_COUNTED_READS) int readsOfAShare)
         implements SourceTask<InspectFiles.Inspected> {
     static final int LEVEL_OF_SHARES = 6;
+    static final int LEVEL_OF_COUNTED_READS = 7;
     private static final int PARALLEL_READS_OF_A_SHARE = 32;
 
     public InspectFiles(String layout, Schema schema, List<SourceFile> files, @Nullable String packFor) {
-        this(layout, schema, files, packFor, false);
+        this(layout, schema, files, packFor, false, 0);
     }
 
     /** The same work, in tasks of so many files. */
-    List<InspectFiles> inShares(int size) {
+    List<InspectFiles> inShares(int size, int reads) {
         return Groups.ofSize(files, size).stream()
-                .map(some -> new InspectFiles(layout, schema, some, packFor, true))
+                .map(some -> new InspectFiles(layout, schema, some, packFor, true, reads))
                 .toList();
     }
 
@@ -52,14 +55,13 @@ public record InspectFiles(
 
     @Override
     public Inspected run(Storage node, SourceReader source) {
+        int ofAShare = readsOfAShare > 0 ? readsOfAShare : PARALLEL_READS_OF_A_SHARE;
         return new Inspected(node.parquet()
                 .inspectForBuilds(
                         packFor,
                         files,
                         SourceFile::location,
-                        Math.min(
-                                SourceTask.parallelReads(node),
-                                shareOfAPage ? PARALLEL_READS_OF_A_SHARE : Integer.MAX_VALUE),
+                        Math.min(SourceTask.parallelReads(node), shareOfAPage ? ofAShare : Integer.MAX_VALUE),
                         file -> source.inspect(file, schema)));
     }
 

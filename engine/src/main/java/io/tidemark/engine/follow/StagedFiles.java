@@ -3,12 +3,14 @@ package io.tidemark.engine.follow;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.dispatch.TaskGroup;
+import io.tidemark.engine.job.FooterReads;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.rpc.Result;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.store.Locations;
 import io.tidemark.timeline.change.FilesStaged;
 import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.state.DataFile;
@@ -105,6 +107,7 @@ final class StagedFiles implements AutoCloseable {
         if (pages + running.size() > 0 && !waiting.isEmpty()) {
             startPage();
         }
+        term.board().seal(group);
         while (!running.isEmpty()) {
             recordNext();
         }
@@ -181,18 +184,22 @@ final class StagedFiles implements AutoCloseable {
     }
 
     /**
-     * With more slots than pages, several tasks read a page. Each queues the next when it ends, so that all pages advance together and the
+     * In a bucket, or with more slots than pages, several tasks read a page. Each queues the next when it ends, so that all pages advance together and the
      * reads stay spread over the source's prefixes.
      */
     private CompletableFuture<PackedFiles> read(List<SourceFile> files) {
         long allPages = Math.max(1, Math.ceilDiv(plan.files(), term.settings().filesPerPage()));
-        int atOnce = (int) Math.ceilDiv(term.board().slots(), allPages);
+        int slots = term.board().slots();
+        int level = term.state().header().level();
+        int atOnce = (int) Math.ceilDiv(slots, allPages);
+        int reads = FooterReads.inEachOf(Math.min(slots, plan.files() / FILES_PER_SHARE));
         InspectFiles whole = inspection.apply(files);
-        List<InspectFiles> tasks = atOnce > 1
-                        && files.size() == Footers.PER_TASK
-                        && term.state().header().level() >= InspectFiles.LEVEL_OF_SHARES
-                ? whole.inShares(FILES_PER_SHARE)
-                : List.of(whole);
+        List<InspectFiles> tasks =
+                (atOnce > 1 || Locations.isS3Uri(files.getFirst().location()))
+                                && files.size() == Footers.PER_TASK
+                                && level >= InspectFiles.LEVEL_OF_SHARES
+                        ? whole.inShares(FILES_PER_SHARE, level >= InspectFiles.LEVEL_OF_COUNTED_READS ? reads : 0)
+                        : List.of(whole);
         List<CompletableFuture<Result>> results = new ArrayList<>();
         for (InspectFiles task : tasks) {
             int before = results.size() - Math.max(1, atOnce);

@@ -103,6 +103,15 @@ public final class Groups {
                 .toList();
     }
 
+    /** The same items, in an order in which any few in a row lie evenly over the list, and neighbours come far apart. */
+    public static <T> List<T> scattered(List<T> items) {
+        return IntStream.range(0, items.size())
+                .boxed()
+                .sorted(Comparator.comparing(Integer::reverse, Integer::compareUnsigned))
+                .map(items::get)
+                .toList();
+    }
+
     public static <T> List<List<T>> ofSize(List<T> items, int size) {
         return items.stream().gather(Gatherers.windowFixed(size)).toList();
     }

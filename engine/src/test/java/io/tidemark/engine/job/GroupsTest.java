@@ -6,6 +6,7 @@ import io.tidemark.core.SystemScheduler;
 import java.util.List;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,5 +33,23 @@ class GroupsTest {
 
         assertThat(IntStream.range(0, byRoundAndDay.length()).map(byRoundAndDay::get))
                 .containsOnly(AT_ONCE / DAYS);
+    }
+
+    @Test
+    void scatteredWorkIsEvenOverTheDaysAtAnyMomentAndNeighboursComeFarApart() {
+        List<Integer> groups = IntStream.range(0, 1875).boxed().toList();
+
+        List<Integer> order = Groups.scattered(groups);
+
+        assertThat(order).containsExactlyInAnyOrderElementsOf(groups);
+        for (int from = 0; from + 200 <= order.size(); from++) {
+            List<Integer> running = order.subList(from, from + 200);
+            assertThat(running.stream()
+                            .collect(Collectors.groupingBy(group -> group * 6 / groups.size()))
+                            .values())
+                    .hasSize(6)
+                    .allMatch(ofADay -> ofADay.size() <= 40);
+            assertThat(running).noneMatch(group -> group % 2 == 0 && running.contains(group + 1));
+        }
     }
 }
