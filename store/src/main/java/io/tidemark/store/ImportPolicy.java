@@ -9,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -21,15 +23,35 @@ public final class ImportPolicy {
     /** Lies among an export's data files until they are all there. It is no Parquet, so that any reader of the folder fails. */
     public static final String UNFINISHED_EXPORT = "unfinished-export.parquet";
 
-    private final List<String> allowed;
-    private final List<String> own;
+    /** @param outermost those that lie in no other, so that only the last one before a location can hold it */
+    private record Places(List<String> folders, NavigableSet<String> outermost) {
+        static Places of(List<URI> addresses) {
+            List<String> folders = addresses.stream().map(ImportPolicy::place).toList();
+            Places places = new Places(folders, new TreeSet<>());
+            folders.stream().sorted().forEachOrdered(folder -> {
+                if (!places.hold(folder)) {
+                    places.outermost.add(folder);
+                }
+            });
+            return places;
+        }
+
+        boolean hold(String location) {
+            String asFolder = Locations.asFolder(location);
+            String before = outermost.floor(asFolder);
+            return before != null && asFolder.startsWith(before);
+        }
+    }
+
+    private final Places allowed;
+    private final Places own;
     private final @Nullable Predicate<String> namedByCatalogs;
     private final Consumer<String> veto;
 
     /** Links in these places are resolved once, here. {@code own} wins over {@code allowed}. */
     public ImportPolicy(List<URI> allowed, List<URI> own) {
-        this.allowed = allowed.stream().map(ImportPolicy::place).toList();
-        this.own = own.stream().map(ImportPolicy::place).toList();
+        this.allowed = Places.of(allowed);
+        this.own = Places.of(own);
         this.namedByCatalogs = null;
         this.veto = location -> {};
     }
@@ -48,7 +70,7 @@ public final class ImportPolicy {
 
     /** The folders that files may be taken from. */
     public List<String> places() {
-        return allowed;
+        return allowed.folders;
     }
 
     /** For one caller. The veto is given each location that {@link #check} would return, and may throw. */
@@ -108,12 +130,12 @@ public final class ImportPolicy {
     }
 
     private boolean isAllowed(String location) {
-        return (isInside(location, allowed) && isInside(asAProxyMaySee(location), allowed))
+        return (allowed.hold(location) && allowed.hold(asAProxyMaySee(location)))
                 || (namedByCatalogs != null && namedByCatalogs.test(location));
     }
 
     private boolean isOwn(String location) {
-        return isInside(asAProxyMaySee(location), own);
+        return own.hold(asAProxyMaySee(location));
     }
 
     private static String asAProxyMaySee(String location) {
@@ -143,12 +165,8 @@ public final class ImportPolicy {
 
     /** One message for all that is not allowed, so that it tells nothing about what exists elsewhere. */
     private TidemarkException outside(String action, String uri) {
-        return ErrorCode.INVALID.error("Cannot " + action + " " + uri + ": it is not inside an allowed place " + allowed
-                + ". Start the cluster with --allow to add one.");
-    }
-
-    private static boolean isInside(String location, List<String> places) {
-        return places.stream().anyMatch(Locations.asFolder(location)::startsWith);
+        return ErrorCode.INVALID.error("Cannot " + action + " " + uri + ": it is not inside an allowed place "
+                + allowed.folders + ". Start the cluster with --allow to add one.");
     }
 
     private static String place(URI address) {

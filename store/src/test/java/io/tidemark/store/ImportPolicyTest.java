@@ -13,6 +13,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +38,20 @@ class ImportPolicyTest {
     private Path file(String name) throws IOException {
         Files.createDirectories(base.resolve(name).getParent());
         return Files.createFile(base.resolve(name));
+    }
+
+    @Test
+    void aPlaceInsideAnotherHidesNoneOfItsNeighbours() {
+        ImportPolicy nested = new ImportPolicy(
+                Stream.of("a/b/c", "a", "a/b", "a-2", "c/d")
+                        .map(key -> URI.create("s3://bucket/" + key))
+                        .toList(),
+                List.of());
+
+        assertThat(List.of("a/x", "a/b/z", "a/a", "a/", "a-2/x", "c/d/x"))
+                .allMatch(key -> nested.allows("s3://bucket/" + key));
+        assertThat(List.of("a-1/x", "a0/x", "b", "c/x", "c/d2", "0"))
+                .noneMatch(key -> nested.allows("s3://bucket/" + key));
     }
 
     @Test

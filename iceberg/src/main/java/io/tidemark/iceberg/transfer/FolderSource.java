@@ -25,6 +25,7 @@ import io.tidemark.format.text.RowInput;
 import io.tidemark.iceberg.metadata.Description;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,14 +37,16 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Reads a folder of Parquet files. Folders named {@code column=value}, as Hive and Spark write them, give columns. */
 final class FolderSource {
     private static final int PARALLEL_READS = 32;
 
-    private record Found(String location, FileOutline outline, PathValues path) {}
+    /** Stands for all files that have its folder and its outline. */
+    private record Sample(String location, FileOutline outline, PathValues path) {}
+
+    private record Found(String location, Sample like) {}
 
     private final NodeContext context;
     private final ImportPolicy policy;
@@ -59,37 +62,45 @@ final class FolderSource {
     /** @param listed each place in its order, with its data files */
     ForeignTable read(FooterSteps footers, TaskBoard board, String tableId, Map<String, List<String>> listed) {
         Map<String, String> folders = new LinkedHashMap<>();
-        listed.forEach((source, files) -> {
-            String folder = Locations.asFolder(policy.check(source));
-            files.forEach(file -> folders.putIfAbsent(policy.check(file), folder));
-        });
+        List<String> sources = List.copyOf(listed.keySet());
+        List<List<String>> checked = context.scheduler()
+                .map(
+                        sources,
+                        PARALLEL_READS,
+                        source -> Objects.requireNonNull(listed.get(source)).stream()
+                                .map(policy::check)
+                                .toList());
+        for (int i = 0; i < sources.size(); i++) {
+            String folder = Locations.asFolder(policy.check(sources.get(i)));
+            checked.get(i).forEach(file -> folders.putIfAbsent(file, folder));
+        }
         List<String> locations = List.copyOf(folders.keySet());
 
         // A named file, or those behind links. The folder's own logs have been looked for.
         LoggedFiles logged = new LoggedFiles(context, policy);
-        logged.requireLive(locations.stream()
-                .filter(file -> !file.startsWith(Objects.requireNonNull(folders.get(file))))
+        logged.requireLive(folders.entrySet().stream()
+                .filter(file -> !file.getKey().startsWith(file.getValue()))
+                .map(Map.Entry::getKey)
                 .toList());
         logged.requireIcebergMetadata(locations);
         int threads = footers.read(
                 context, board, tableId, locations, NewPartitions.parallelFooters(context, locations.getFirst()));
-        List<Found> files = context.parquet()
-                .inspectForBuilds(
-                        tableId,
-                        locations,
-                        location -> location,
-                        threads,
-                        location -> new Found(
-                                location,
-                                context.parquet().outlineOf(location),
-                                PathValues.below(Objects.requireNonNull(folders.get(location)), location)));
-        Schema schema = Schemas.create(columnsOf(files), List.of());
+        List<Found> files = withSamples(
+                folders,
+                context.parquet()
+                        .inspectForBuilds(
+                                tableId, locations, location -> location, threads, context.parquet()::outlineOf));
+        List<Sample> samples = files.stream()
+                .filter(file -> file.location.equals(file.like.location))
+                .map(Found::like)
+                .toList();
+        Schema schema = Schemas.create(columnsOf(samples, files), List.of());
         DurationUnits units = new DurationUnits(schema);
-        files.forEach(file -> units.add(file.location, RowInput.unitsIn(file.outline)));
+        ofEachOutline(samples).forEach(file -> units.add(file.location, RowInput.unitsIn(file.outline)));
         List<Column> guessed = schema.columns().stream()
                 .filter(column -> InputRules.isRisky(column.type()))
                 .toList();
-        requireOneKindOfTime(guessed, files);
+        requireOneKindOfTime(guessed, samples);
         Map<String, String> properties = new HashMap<>(units.added());
         List<String> named = listed.values().stream().flatMap(List::stream).toList();
         properties.putAll(PathLevels.passedIn(schema, named, locations));
@@ -98,20 +109,49 @@ final class FolderSource {
         }
         // Equal outlines are one object, and fitting a wide one costs more than all else that is done for a file.
         Map<FileOutline, Map<Binding, Binding>> fits = new IdentityHashMap<>();
-        Function<Found, Binding> fitted = file -> fits.computeIfAbsent(file.outline, _ -> new HashMap<>())
-                .computeIfAbsent(bind(schema, file), bound -> bound.fittedTo(file.outline, schema.columns(), level));
+        Map<Sample, Binding> bindings = new IdentityHashMap<>();
+        for (Sample file : samples) {
+            bindings.put(
+                    file,
+                    fits.computeIfAbsent(file.outline, _ -> new HashMap<>())
+                            .computeIfAbsent(
+                                    bind(schema, file),
+                                    bound -> bound.fittedTo(file.outline, schema.columns(), level)));
+        }
         return new ForeignTable(
                 new Description(schema.columns(), List.of(), Map.of()),
                 0,
                 files.stream()
-                        .map(file -> new ForeignTable.File(file.location, fitted.apply(file), new RoaringBitmap()))
+                        .map(file -> new ForeignTable.File(
+                                file.location, Objects.requireNonNull(bindings.get(file.like)), new RoaringBitmap()))
                         .toList(),
                 properties);
     }
 
-    private static void requireOneKindOfTime(List<Column> columns, List<Found> files) {
+    /** @param folders by each file's location, the folder that it was found in */
+    private static List<Found> withSamples(Map<String, String> folders, List<FileOutline> outlines) {
+        Map<FileOutline, Map<List<String>, Sample>> samples = new IdentityHashMap<>();
+        List<Found> files = new ArrayList<>();
+        folders.forEach((location, folder) -> {
+            FileOutline outline = outlines.get(files.size());
+            files.add(new Found(
+                    location,
+                    samples.computeIfAbsent(outline, _ -> new HashMap<>())
+                            .computeIfAbsent(
+                                    List.of(folder, location.substring(0, location.lastIndexOf('/'))),
+                                    _ -> new Sample(location, outline, PathValues.below(folder, location)))));
+        });
+        return files;
+    }
+
+    /** Equal outlines are one object, and a wide table would list its fields again for each folder. */
+    private static List<Sample> ofEachOutline(List<Sample> samples) {
         Set<FileOutline> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-        for (Found file : files.stream().filter(one -> seen.add(one.outline)).toList()) {
+        return samples.stream().filter(sample -> seen.add(sample.outline)).toList();
+    }
+
+    private static void requireOneKindOfTime(List<Column> columns, List<Sample> samples) {
+        for (Sample file : ofEachOutline(samples)) {
             InputRules.timesAsNumbers(columns, file.outline).ifPresent(column -> {
                 throw file.path.refuse(
                         "it has timestamps in '" + column.name() + "', and other files have plain numbers."
@@ -127,7 +167,7 @@ final class FolderSource {
     }
 
     /** A later commit names no folder and goes by the whole path. The same file must not give other values here. */
-    private static Binding bind(Schema schema, Found file) {
+    private static Binding bind(Schema schema, Sample file) {
         Binding binding = file.path.bind(schema, file.outline);
         for (int id : PathValues.of(file.location)
                 .bind(schema, file.outline)
@@ -143,16 +183,12 @@ final class FolderSource {
         return binding;
     }
 
-    private List<Column> storedColumns(List<Found> files) {
-        // Equal outlines are one object, and a wide table would list its fields again for each file.
-        Set<FileOutline> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    private List<Column> storedColumns(List<Sample> samples, List<Found> files) {
         Set<FileField> fields = new LinkedHashSet<>();
         Set<FileField> filled = new LinkedHashSet<>();
-        for (Found file : files) {
-            if (seen.add(file.outline)) {
-                fields.addAll(file.outline.fieldsForNewTable(file.location));
-                file.outline.filledFields().forEach(filled::add);
-            }
+        for (Sample file : ofEachOutline(samples)) {
+            fields.addAll(file.outline.fieldsForNewTable(file.location));
+            file.outline.filledFields().forEach(filled::add);
         }
         // With no statistics an empty column looks filled. Pages are asked only where the files' types disagree.
         for (Column column : CommonColumns.of(List.copyOf(fields), filled)) {
@@ -168,7 +204,7 @@ final class FolderSource {
 
     private boolean anyHasValueIn(FileField field, List<Found> files) {
         List<Found> suspects = files.stream()
-                .filter(file -> file.outline.filledFields().anyMatch(field::equals))
+                .filter(file -> file.like.outline.filledFields().anyMatch(field::equals))
                 .toList();
         // The first file nearly always has one.
         for (int from = 0, to = 1; from < suspects.size(); from = to, to += PARALLEL_READS) {
@@ -185,13 +221,13 @@ final class FolderSource {
     }
 
     /** Every column that any file has, and then those that are only in paths. */
-    private List<ColumnDefinition> columnsOf(List<Found> files) {
+    private List<ColumnDefinition> columnsOf(List<Sample> samples, List<Found> files) {
         Map<String, ColumnDefinition> columns = new LinkedHashMap<>();
-        storedColumns(files)
+        storedColumns(samples, files)
                 .forEach(column -> columns.put(column.name().toLowerCase(Locale.ROOT), ColumnDefinition.of(column)));
         Map<String, String> names = new LinkedHashMap<>();
         Map<String, Set<String>> values = new HashMap<>();
-        for (Found file : files) {
+        for (Sample file : samples) {
             for (PartitionFolder partition : file.path.partitions()) {
                 String name = partition.column().toLowerCase(Locale.ROOT);
                 if (!columns.containsKey(name)) {
