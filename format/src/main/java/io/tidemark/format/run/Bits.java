@@ -126,8 +126,15 @@ final class Bits {
         }
         long mask = (1L << width) - 1;
         int bit = 0;
-        for (int i = from; i < to; i++) {
-            values[i] = (getLong(source, start + 1 + (bit >>> 3)) >>> (bit & 7)) & mask;
+        int next = from;
+        for (int pairsEnd = width <= WIDEST_PAIRED ? to - 1 : from; next < pairsEnd; next += 2) {
+            long pair = getLong(source, start + 1 + (bit >>> 3)) >>> (bit & 7);
+            values[next] = pair & mask;
+            values[next + 1] = (pair >>> width) & mask;
+            bit += 2 * width;
+        }
+        for (; next < to; next++) {
+            values[next] = (getLong(source, start + 1 + (bit >>> 3)) >>> (bit & 7)) & mask;
             bit += width;
         }
         return skipGroup(source, start, to - from);

@@ -21,6 +21,10 @@ sealed interface EntrySorter permits HashSorter, KeySorter {
     /** Takes some of a batch's keys, which follow on from those before. The ordinal is that of the batch's first row. */
     void add(KeyBatch rows, int from, int to, int batchOrdinal);
 
+    /** Comes before the blocks of each drain. */
+    default void expect(Window window) {}
+
+    /** It may spoil the entries that it takes. */
     void add(Block block, int from, int to);
 
     /** About how much memory it has taken so far. */

@@ -1,13 +1,10 @@
 package io.tidemark.format.run;
 
-import io.tidemark.format.key.KeyHash;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link HashEncoder} writes. */
 final class HashBlock extends Block {
-    private static final long HASH_MASK = (1L << KeyHash.BITS) - 1;
-
     long[] hashes = {};
 
     @Override
@@ -18,7 +15,7 @@ final class HashBlock extends Block {
     @Override
     void decode(byte[] bytes, int start, int entries, Cut from, @Nullable Cut to) {
         long lowest = HashCuts.hash(from);
-        long highest = to == null ? HASH_MASK : HashCuts.hash(to);
+        long highest = to == null ? HashCuts.HIGHEST : HashCuts.hash(to);
         size = 0;
         int at = start;
         for (int left = entries; left > 0 && firstHash(bytes, at) <= highest; left -= Bits.GROUP) {
@@ -32,7 +29,7 @@ final class HashBlock extends Block {
     }
 
     private static long firstHash(byte[] bytes, int group) {
-        return Bits.getLong(bytes, group) & HASH_MASK;
+        return Bits.getLong(bytes, group) & HashCuts.HIGHEST;
     }
 
     private void decodeGroup(byte[] bytes, int start, int count, int entries) {

@@ -5,6 +5,7 @@ import io.tidemark.format.key.KeyHash;
 /** In a cut of the hash layout the key is the hash, big-endian, so that both layouts order cuts alike. */
 final class HashCuts {
     static final int BYTES = KeyHash.BITS / Byte.SIZE;
+    static final long HIGHEST = (1L << KeyHash.BITS) - 1;
 
     private HashCuts() {}
 

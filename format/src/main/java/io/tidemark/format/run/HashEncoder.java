@@ -36,6 +36,28 @@ final class HashEncoder implements BlockEncoder {
         return count;
     }
 
+    /**
+     * Puts some sorted records after the open block's entries, and returns how many. A record is its hash's distance from
+     * the first, and then the same for its ordinal. They count once the caller says {@link #filled}.
+     */
+    int take(long[] records, int from, int to, int ordinalBits, long firstHash, long firstOrdinal) {
+        int count = reserve(to - from);
+        // In place, since the compiler makes vectors only of loops whose arrays have one index.
+        System.arraycopy(records, from, hashes, size, count);
+        split(hashes, ordinals, size, size + count, ordinalBits, firstHash, firstOrdinal);
+        return count;
+    }
+
+    private static void split(
+            long[] hashes, long[] ordinals, int from, int to, int ordinalBits, long firstHash, long firstOrdinal) {
+        long ordinalMask = (1L << ordinalBits) - 1;
+        for (int i = from; i < to; i++) {
+            long record = hashes[i];
+            ordinals[i] = firstOrdinal + (record & ordinalMask);
+            hashes[i] = firstHash + (record >>> ordinalBits);
+        }
+    }
+
     void filled(int count) {
         size += count;
         if (size == blockEntries) {

@@ -88,6 +88,11 @@ final class HashSorter implements EntrySorter {
     }
 
     @Override
+    public void expect(Window coming) {
+        window.expect(coming);
+    }
+
+    @Override
     public void add(Block block, int from, int to) {
         window.add((HashBlock) block, from, to);
     }
@@ -144,7 +149,7 @@ final class HashSorter implements EntrySorter {
     public void drainTo(BlockEncoder encoder) {
         window.drainTo((HashEncoder) encoder);
         for (int partition = 0; partition < sizes.length; partition++) {
-            sort.sort(partitions[partition], 0, sizes[partition], indexBits());
+            sort.sortHashes(partitions[partition], 0, sizes[partition], indexBits());
             drain(partition, (HashEncoder) encoder);
         }
         Arrays.fill(sizes, 0);
@@ -152,22 +157,11 @@ final class HashSorter implements EntrySorter {
     }
 
     private void drain(int partition, HashEncoder encoder) {
-        long[] records = partitions[partition];
-        int firstRowOrdinal = ofRows.first();
         long topBits = (long) partition << (KeyHash.BITS - partitionBits);
-        int indexBits = indexBits();
-        long indexMask = (1L << indexBits) - 1;
         for (int from = 0; from < sizes[partition]; ) {
-            int count = encoder.reserve(sizes[partition] - from);
-            long[] hashesOut = encoder.hashes;
-            long[] ordinalsOut = encoder.ordinals;
-            int at = encoder.size;
-            for (int i = 0; i < count; i++) {
-                long record = records[from + i];
-                hashesOut[at + i] = topBits | record >>> indexBits;
-                ordinalsOut[at + i] = firstRowOrdinal + (record & indexMask);
-            }
-            ofRows.correct(ordinalsOut, at, at + count);
+            int count =
+                    encoder.take(partitions[partition], from, sizes[partition], indexBits(), topBits, ofRows.first());
+            ofRows.correct(encoder.ordinals, encoder.size, encoder.size + count);
             encoder.filled(count);
             from += count;
         }

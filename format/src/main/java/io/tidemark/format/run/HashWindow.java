@@ -5,96 +5,127 @@ import java.util.Arrays;
 
 /**
  * Sorts hash entries that come with their ordinals, as those of a merge's window do. Such hashes share their top bits, so
- * they are dealt into partitions by their distance from the lowest. Each partition is then sorted inside the CPU's cache.
+ * they are dealt into partitions by their distance from the window's start, while their block is still in the CPU's cache.
+ * Each partition is then sorted inside that cache.
  */
 final class HashWindow {
     private static final int PARTITION_SIZE_BITS = 13;
+    private static final int CHUNK_BITS = 9;
+    private static final int CHUNK = 1 << CHUNK_BITS;
 
     private final RecordSort sort;
-    private long[] hashes = {};
-    private long[] ordinals = {};
-    private int size;
-
-    // By partition: the rest of a hash's distance, and then a payload. That is the ordinal if it fits, which it does
-    // unless
-    // the window is sparse for its run, and otherwise the entry's index.
-    private long[] records = {};
+    private long lowest;
+    private int restBits;
     private int payloadBits;
     private boolean ordinalsFit;
+    private int size;
+
+    // A record is the rest of a hash's distance, and then a payload. That is the ordinal if it fits, which it does
+    // unless
+    // the window is sparse for its run, and otherwise its place in this array.
+    private long[] ordinals = {};
+
+    // A partition is a chain of chunks, which begins with the chunk of its own number. So skew takes no more memory.
+    private long[] chunks = {};
+    private int[] followers = {};
+    private int usedChunks;
+    private int[] freePlaces = {};
+    private long[] gathered = {};
 
     HashWindow(RecordSort sort) {
         this.sort = sort;
     }
 
     long heldBytes() {
-        return (long) Long.BYTES * (hashes.length + ordinals.length + records.length);
+        return (long) Long.BYTES * (chunks.length + ordinals.length + gathered.length);
+    }
+
+    void expect(Window window) {
+        lowest = HashCuts.hash(window.from());
+        Cut to = window.to();
+        long span = Math.max(0, (to == null ? HashCuts.HIGHEST : HashCuts.hash(to)) - lowest);
+        int most = window.mostEntries();
+        restBits = Math.max(0, RecordSort.width(span) - Math.max(0, RecordSort.width(most) - PARTITION_SIZE_BITS));
+        ordinalsFit = restBits + RecordSort.width(window.endOrdinal()) <= Long.SIZE;
+        // A place always fits, as a hash leaves more spare bits than a partition's size has.
+        payloadBits = RecordSort.width(ordinalsFit ? window.endOrdinal() : most);
+        if (!ordinalsFit && ordinals.length < most) {
+            ordinals = new long[most + most / 4];
+        }
+        usedChunks = (int) (span >>> restBits) + 1;
+        freePlaces = new int[usedChunks];
+        Arrays.setAll(freePlaces, partition -> partition << CHUNK_BITS);
+        int mostChunks = usedChunks + most / CHUNK;
+        if (followers.length < mostChunks) {
+            followers = new int[mostChunks + mostChunks / 4];
+            chunks = new long[followers.length << CHUNK_BITS];
+        }
     }
 
     void add(HashBlock block, int from, int to) {
-        int count = to - from;
-        if (hashes.length < size + count) {
-            hashes = Arrays.copyOf(hashes, size + size / 2 + count);
-            ordinals = Arrays.copyOf(ordinals, hashes.length);
-            records = new long[hashes.length];
+        if (!ordinalsFit) {
+            System.arraycopy(block.ordinals, from, ordinals, size, to - from);
+            for (int i = from; i < to; i++) {
+                block.ordinals[i] = size + i - from;
+            }
         }
-        System.arraycopy(block.hashes, from, hashes, size, count);
-        System.arraycopy(block.ordinals, from, ordinals, size, count);
-        size += count;
+        deal(block.hashes, block.ordinals, from, to);
+        size += to - from;
+    }
+
+    private void deal(long[] hashes, long[] payloads, int from, int to) {
+        long[] target = chunks;
+        int[] places = freePlaces;
+        long first = lowest;
+        int shift = restBits;
+        long restMask = (1L << shift) - 1;
+        int payloadShift = payloadBits;
+        for (int i = from; i < to; i++) {
+            long distance = hashes[i] - first;
+            int partition = (int) (distance >>> shift);
+            int place = places[partition];
+            target[place] = (distance & restMask) << payloadShift | payloads[i];
+            if ((++place & (CHUNK - 1)) == 0) {
+                followers[(place - 1) >>> CHUNK_BITS] = usedChunks;
+                place = usedChunks++ << CHUNK_BITS;
+            }
+            places[partition] = place;
+        }
     }
 
     void drainTo(HashEncoder encoder) {
-        if (size == 0) {
-            return;
-        }
-        long lowest = Long.MAX_VALUE;
-        long highest = 0;
-        long anyOrdinal = 0;
-        for (int i = 0; i < size; i++) {
-            lowest = Math.min(lowest, hashes[i]);
-            highest = Math.max(highest, hashes[i]);
-            anyOrdinal |= ordinals[i];
-        }
-        int partitionBits = Math.max(0, RecordSort.width(size) - PARTITION_SIZE_BITS);
-        int restBits = Math.max(0, RecordSort.width(highest - lowest) - partitionBits);
-        ordinalsFit = restBits + RecordSort.width(anyOrdinal) <= Long.SIZE;
-        // An index always fits, as a hash leaves more spare bits than a partition's size has.
-        payloadBits = RecordSort.width(ordinalsFit ? anyOrdinal : size);
-        int[] ends = new int[(int) ((highest - lowest) >>> restBits) + 1];
-        deal(lowest, restBits, ends);
-        for (int partition = 0, start = 0; partition < ends.length; start = ends[partition++]) {
-            sort.sort(records, start, ends[partition], payloadBits);
-            drain(start, ends[partition], lowest + ((long) partition << restBits), encoder);
-        }
-        size = 0;
-    }
-
-    private void deal(long lowest, int restBits, int[] next) {
-        for (int i = 0; i < size; i++) {
-            next[(int) ((hashes[i] - lowest) >>> restBits)]++;
-        }
-        RecordSort.countsToStarts(next, next.length, 0);
-        long restMask = (1L << restBits) - 1;
-        for (int i = 0; i < size; i++) {
-            long distance = hashes[i] - lowest;
-            records[next[(int) (distance >>> restBits)]++] =
-                    (distance & restMask) << payloadBits | (ordinalsFit ? ordinals[i] : i);
+        for (int partition = 0; size > 0; partition++) {
+            int count = gather(partition);
+            sort.sortHashes(gathered, 0, count, payloadBits);
+            drain(count, lowest + ((long) partition << restBits), encoder);
+            size -= count;
         }
     }
 
-    private void drain(int from, int to, long firstHash, HashEncoder encoder) {
-        long payloadMask = (1L << payloadBits) - 1;
-        for (int next = from; next < to; ) {
-            int count = encoder.reserve(to - next);
-            long[] hashesOut = encoder.hashes;
-            long[] ordinalsOut = encoder.ordinals;
-            int at = encoder.size;
-            for (int i = 0; i < count; i++) {
-                long record = records[next + i];
-                hashesOut[at + i] = firstHash + (record >>> payloadBits);
-                ordinalsOut[at + i] = ordinalsFit ? record & payloadMask : ordinals[(int) (record & payloadMask)];
+    private int gather(int partition) {
+        int count = 0;
+        for (int chunk = partition; ; chunk = followers[chunk]) {
+            boolean last = chunk == freePlaces[partition] >>> CHUNK_BITS;
+            int length = last ? freePlaces[partition] & (CHUNK - 1) : CHUNK;
+            if (gathered.length < count + length) {
+                gathered = Arrays.copyOf(gathered, Math.min(size, 2 * count + length));
             }
-            encoder.filled(count);
-            next += count;
+            System.arraycopy(chunks, chunk << CHUNK_BITS, gathered, count, length);
+            count += length;
+            if (last) {
+                return count;
+            }
+        }
+    }
+
+    private void drain(int count, long firstHash, HashEncoder encoder) {
+        for (int next = 0; next < count; ) {
+            int taken = encoder.take(gathered, next, count, payloadBits, firstHash, 0);
+            for (int i = encoder.size; !ordinalsFit && i < encoder.size + taken; i++) {
+                encoder.ordinals[i] = ordinals[(int) encoder.ordinals[i]];
+            }
+            encoder.filled(taken);
+            next += taken;
         }
     }
 }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 /** Sorts entries of the sorted layout. In a merge it sorts each input's keys once, and their ordinals follow them. */
 final class KeySorter implements EntrySorter {
     private static final int BATCH = 512;
+    private static final int SHORT_RUN = 16;
 
     private final KeySort sort;
     private final byte[] byteOfEach = new byte[BATCH];
@@ -23,6 +24,7 @@ final class KeySorter implements EntrySorter {
     private int[] firstEntries = {0};
     private long[] ordinals = {};
     private int entries;
+    private long[] joined = {};
 
     KeySorter(Strides strides) {
         this.sort = new KeySort(strides);
@@ -40,6 +42,7 @@ final class KeySorter implements EntrySorter {
     public long heldBytes() {
         return (long) (KeySort.BYTES_PER_KEY + Integer.BYTES) * keyOffsets.length
                 + keyBytes.length
+                + (long) Long.BYTES * ordinals.length
                 + ofRows.heldBytes();
     }
 
@@ -202,12 +205,52 @@ final class KeySorter implements EntrySorter {
     }
 
     private void drainBlocks(SortedEncoder encoder) {
-        for (int rank = 0; rank < keys; rank++) {
-            int key = sort.index(rank);
-            if (sort.startsGroup(rank) == 1) {
+        int capacity = Math.min(keys, BATCH);
+        int[] starts = new int[capacity];
+        int[] ends = new int[capacity];
+        if (joined.length == 0) {
+            joined = new long[BATCH * SHORT_RUN];
+        }
+        for (int first = 0; first < keys; first += BATCH) {
+            int count = Math.min(BATCH, keys - first);
+            fetchOrdinals(first, count, starts, ends);
+            encodeRuns(first, count, starts, ends, encoder);
+        }
+    }
+
+    /** Brings each key's first ordinals into the cache, in loops with no branch, so that their misses overlap. */
+    private void fetchOrdinals(int first, int count, int[] starts, int[] ends) {
+        for (int i = 0; i < count; i++) {
+            int key = sort.index(first + i);
+            starts[i] = firstEntries[key];
+            ends[i] = firstEntries[key + 1];
+        }
+        for (int i = 0; i < count; i++) {
+            byteOfEach[i] = (byte) (ordinals[starts[i]] | ordinals[ends[i] - 1]);
+        }
+    }
+
+    /** The ordinals of a key's inputs are joined first, since the encoder's loop is slow to start for a few. */
+    private void encodeRuns(int first, int count, int[] starts, int[] ends, SortedEncoder encoder) {
+        int joinedCount = 0;
+        for (int i = 0; i < count; i++) {
+            int length = ends[i] - starts[i];
+            boolean newKey = sort.startsGroup(first + i) == 1;
+            if (newKey || length > SHORT_RUN) {
+                encoder.add(joined, 0, joinedCount);
+                joinedCount = 0;
+            }
+            if (newKey) {
+                int key = sort.index(first + i);
                 encoder.key(keyBytes, keyOffsets[key], keyOffsets[key + 1]);
             }
-            encoder.add(ordinals, firstEntries[key], firstEntries[key + 1]);
+            if (length > SHORT_RUN) {
+                encoder.add(ordinals, starts[i], ends[i]);
+            } else {
+                System.arraycopy(ordinals, starts[i], joined, joinedCount, length);
+                joinedCount += length;
+            }
         }
+        encoder.add(joined, 0, joinedCount);
     }
 }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks one shard's part of a range merge, in merged ordinals. It holds one decoded block and two chunks of bytes. */
 final class MergeCursor {
+    /** Each visit to an input misses the CPU's cache several times, so a window takes about this many of each. */
+    static final int ENTRIES_PER_WINDOW = 512;
+
     /** The directory's, the decoded block's and the sorter's. */
     private static final int COPIES_OF_A_FLOOR = 4;
 
@@ -32,7 +35,12 @@ final class MergeCursor {
     private Prefetch.@Nullable Read firstRead;
     private int chunksRead;
     private int nextBlock;
+    private int dueBlocksEnd;
     private int nextEntry;
+
+    @SuppressWarnings("UnusedVariable")
+    private int touched;
+
     private ShardReader.@Nullable Chunk chunk;
     private @Nullable CompletableFuture<ShardReader.Chunk> chunkAhead;
 
@@ -75,7 +83,8 @@ final class MergeCursor {
     long leastBytes() {
         return nextBlock >= endBlock
                 ? 0
-                : (long) DECODED_BYTES_PER_ENTRY * shard.directory().entries(nextBlock)
+                : (long) DECODED_BYTES_PER_ENTRY
+                                * (entriesOf(nextBlock) + Math.min(entriesOf(nextBlock), ENTRIES_PER_WINDOW))
                         + (shard.inMemory() ? shard.bytesOf(nextBlock, endBlock) : 0);
     }
 
@@ -121,31 +130,45 @@ final class MergeCursor {
         return renumbering.toMerged(shard.directory().floor(blockIndex));
     }
 
-    /** Hands over all remaining entries below the bound. */
+    /** At least as many as {@link #moveBelow} will hand over. */
+    int mostEntriesBelow(@Nullable Cut bound) {
+        int entries = block.size - nextEntry;
+        for (dueBlocksEnd = nextBlock;
+                dueBlocksEnd < endBlock && (bound == null || floor(dueBlocksEnd).compareTo(bound) < 0);
+                dueBlocksEnd++) {
+            entries += entriesOf(dueBlocksEnd);
+        }
+        return entries;
+    }
+
+    int entriesOf(int blockIndex) {
+        return shard.directory().entries(blockIndex);
+    }
+
+    /** Hands over all remaining entries below the bound that it was last asked about. */
     void moveBelow(@Nullable Cut bound, EntrySorter sorter) {
-        while (true) {
-            int end = bound == null ? block.size : block.rankFrom(nextEntry, bound);
-            if (end > nextEntry) {
-                sorter.add(block, nextEntry, end);
-                nextEntry = end;
-            }
-            if (nextEntry < block.size
-                    || nextBlock >= endBlock
-                    || (bound != null && floor(nextBlock).compareTo(bound) >= 0)) {
-                return;
-            }
+        while (nextBlock < dueBlocksEnd) {
+            move(block.size, sorter);
             decodeNextBlock();
+        }
+        move(bound == null ? block.size : block.rankFrom(nextEntry, bound), sorter);
+    }
+
+    private void move(int end, EntrySorter sorter) {
+        if (end > nextEntry) {
+            sorter.add(block, nextEntry, end);
+            nextEntry = end;
         }
     }
 
-    /** Reads the blocks that it has passed again, and throws unless their entries ascend. */
+    /** Reads the blocks that it has reached again, and throws unless their floors and entries ascend. */
     void requireOrder() {
         Block again = block.sibling();
         Cut last = Cut.START;
-        for (int index = startBlock; index < nextBlock; index++) {
+        for (int index = startBlock; index < Math.min(nextBlock + 1, endBlock); index++) {
             shard.decode(shard.read(store, index, index + 1), index, again, Cut.START, null);
-            for (int entry = 0; entry < again.size; entry++) {
-                Cut next = again.cutAt(entry);
+            for (int entry = -1; entry < again.size; entry++) {
+                Cut next = entry < 0 ? shard.directory().floor(index) : again.cutAt(entry);
                 if (next.compareTo(last) < 0) {
                     throw new DamagedObjectException(
                             shard.slice().location(), "the entries of block " + index + " are out of order");
@@ -165,6 +188,7 @@ final class MergeCursor {
         if (chunkAhead == null && ahead < endBlock) {
             chunkAhead = scheduler.fork(() -> read(ahead));
         }
+        touched = shard.touch(current, nextBlock);
         shard.decode(current, nextBlock++, block, Cut.START, null);
         if (nextBlock == current.to() && !shard.inMemory()) {
             chunk = null;
@@ -173,7 +197,7 @@ final class MergeCursor {
         if (leftOut != null) {
             leftOut.removeFrom(block);
         }
-        nextEntry = block.rank(from);
+        nextEntry = nextBlock == startBlock + 1 ? block.rank(from) : 0;
     }
 
     private ShardReader.Chunk read(int firstBlock) {

@@ -10,7 +10,6 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.IntFunction;
@@ -19,7 +18,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges one key range of several runs. It moves through the range in windows that fit the CPU's cache, takes each
+ * Merges one key range of several runs. It moves through the range in windows, takes each
  * input's entries below the window's end, and radix-sorts them, which costs the same for 2 inputs as for 256.
  */
 public final class RunMerger {
@@ -27,7 +26,6 @@ public final class RunMerger {
     private static final int LEAST_SHARE_OF_READ_BYTES = 4;
     private static final int LEAST_READ_BYTES = 4 << 20;
     private static final int MIN_WINDOW_BLOCKS = 8;
-    private static final int INPUTS_PER_WINDOW_BLOCK = 8;
     /** A merge of clippings has so many inputs that it pays to hold all of each. */
     private static final int MORE_READ_BYTES_FOR_CLIPPINGS = 6;
 
@@ -36,7 +34,16 @@ public final class RunMerger {
             Renumbering renumbering,
             @Nullable RowMask leftOut) {}
 
-    private record BlockStart(Cut floor, MergeCursor cursor, int block) {}
+    /** @param firstBytes of the floor's key, which mostly decide with no look at that */
+    private record BlockStart(long firstBytes, Cut floor, MergeCursor cursor, int block)
+            implements Comparable<BlockStart> {
+        @Override
+        public int compareTo(BlockStart other) {
+            return firstBytes == other.firstBytes
+                    ? floor.compareTo(other.floor)
+                    : Long.compare(firstBytes, other.firstBytes);
+        }
+    }
 
     private final KeptPieces store;
     private final Prefetch prefetch;
@@ -108,16 +115,17 @@ public final class RunMerger {
                 ReadRoom keys = ReadRoom.ofReader(scheduler)) {
             Workspace workspace = Workspace.take(layout, limits, writer);
             List<MergeCursor> cursors = cursors(layout, from, to, workspace.blocks(inputs), open, keys);
-            writer.cutForErasure(cursors.stream()
+            long endOrdinal = cursors.stream()
                     .mapToLong(cursor -> cursor.renumbering.end())
                     .max()
-                    .orElse(0));
+                    .orElse(0);
+            writer.cutForErasure(endOrdinal);
             MergeBuffer buffer = bufferFor(cursors, readBudget(inputs, mostReadBytes), memory);
             prefetch.fill(cursors.stream()
                     .flatMap(cursor -> cursor.prepare(buffer).stream())
                     .toList());
             try {
-                moveWindows(readEach(inputs, number -> cursors.get(number).start()), to, workspace);
+                moveWindows(readEach(inputs, number -> cursors.get(number).start()), from, to, endOrdinal, workspace);
                 cursors.forEach(MergeCursor::end);
                 buffer.giveBack();
                 workspace.finish();
@@ -150,19 +158,34 @@ public final class RunMerger {
         return (int) Math.min(ample, mostBytes);
     }
 
-    private static void moveWindows(List<MergeCursor> cursors, @Nullable Cut to, Workspace workspace) {
-        PriorityQueue<BlockStart> starts = new PriorityQueue<>(Comparator.comparing(BlockStart::floor));
+    private static void moveWindows(
+            List<MergeCursor> cursors, Cut from, @Nullable Cut to, long endOrdinal, Workspace workspace) {
+        PriorityQueue<BlockStart> starts = new PriorityQueue<>();
         cursors.forEach(cursor -> offer(starts, cursor, cursor.nextBlock() + 1));
-        int windowBlocks = Math.max(MIN_WINDOW_BLOCKS, cursors.size() / INPUTS_PER_WINDOW_BLOCK);
-        do {
-            for (int i = 0; i < windowBlocks && !starts.isEmpty(); i++) {
-                BlockStart passed = starts.remove();
-                offer(starts, passed.cursor(), passed.block() + 1);
-            }
-            Cut bound = starts.isEmpty() ? to : starts.element().floor();
+        for (Cut start = from; start != null; ) {
+            passOneWindow(starts, cursors.size());
+            Cut next = starts.isEmpty() ? null : starts.element().floor();
+            Cut bound = next == null ? to : next;
+            int mostEntries = cursors.stream()
+                    .mapToInt(cursor -> cursor.mostEntriesBelow(bound))
+                    .sum();
+            workspace.sorter.expect(new Window(start, bound, mostEntries, endOrdinal));
             cursors.forEach(cursor -> cursor.moveBelow(bound, workspace.sorter));
             workspace.sorter.drainTo(workspace.encoder);
-        } while (!starts.isEmpty());
+            start = next;
+        }
+    }
+
+    /** Blocks of long keys have few entries, so their number is bounded too. */
+    private static void passOneWindow(PriorityQueue<BlockStart> starts, int inputs) {
+        long wanted = (long) MergeCursor.ENTRIES_PER_WINDOW * inputs;
+        for (int blocks = 0;
+                !starts.isEmpty() && (blocks < MIN_WINDOW_BLOCKS || (wanted > 0 && blocks < 2 * inputs));
+                blocks++) {
+            BlockStart passed = starts.remove();
+            wanted -= passed.cursor().entriesOf(passed.block());
+            offer(starts, passed.cursor(), passed.block() + 1);
+        }
     }
 
     private List<MergeCursor> cursors(
@@ -200,7 +223,8 @@ public final class RunMerger {
 
     private static void offer(PriorityQueue<BlockStart> starts, MergeCursor cursor, int block) {
         if (block < cursor.endBlock()) {
-            starts.add(new BlockStart(cursor.floor(block), cursor, block));
+            Cut floor = cursor.floor(block);
+            starts.add(new BlockStart(HashCuts.hash(floor), floor, cursor, block));
         }
     }
 }

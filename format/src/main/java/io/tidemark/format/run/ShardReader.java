@@ -17,6 +17,7 @@ public final class ShardReader {
     record Chunk(byte[] bytes, int offset, int from, int to) {}
 
     private static final int READ_BYTES = 4 << 20;
+    private static final int CACHE_LINE_BYTES = 64;
     private static final int PARALLEL_READS = 8;
 
     private final Slice slice;
@@ -226,6 +227,17 @@ public final class ShardReader {
             }
         }
         return chunk;
+    }
+
+    /** Brings a block into the CPU's cache, with misses that overlap. The caller must store the result, or the compiler drops this. */
+    int touch(Chunk chunk, int block) {
+        byte[] bytes = chunk.bytes();
+        int any = 0;
+        int end = directory.start(block + 1) - chunk.offset();
+        for (int at = directory.start(block) - chunk.offset(); at < end; at += CACHE_LINE_BYTES) {
+            any |= bytes[at];
+        }
+        return any;
     }
 
     /** Decodes at least the block's entries from one cut to the other. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * beside commits, which would feel the garbage.
  */
 final class Workspace implements BlockSink {
-    private static final long LARGEST_KEPT_SORTER_BYTES = 16 << 20;
+    private static final long LARGEST_KEPT_SORTER_BYTES = 64 << 20;
     private static final int MOST_KEPT_BLOCKS = 4096;
     private static final ObjectPool<Kind, Workspace> SPARES = new ObjectPool<>();
 

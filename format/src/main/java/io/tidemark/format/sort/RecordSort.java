@@ -20,8 +20,11 @@ public final class RecordSort {
     private long[] spare = {};
     private long[] afterFirstPass = {};
     private long[] afterSecondPass = {};
-    private int[] counts = {};
+    /** Those of each pass in turn. */
+    private final int[][] counts = new int[MAX_PASSES][0];
+
     private long keyMask;
+    private int mostPasses;
 
     public RecordSort(Strides strides) {
         this.strides = strides;
@@ -29,10 +32,20 @@ public final class RecordSort {
 
     /** May take as much memory again as the records do, and keeps it for the next call. */
     public void sort(long[] records, int from, int to, int payloadBits) {
+        sort(records, from, to, payloadBits, MAX_PASSES);
+    }
+
+    /** The same for keys that are spread evenly unless they are equal. Two digits then nearly always decide. */
+    public void sortHashes(long[] records, int from, int to, int payloadBits) {
+        sort(records, from, to, payloadBits, 2);
+    }
+
+    private void sort(long[] records, int from, int to, int payloadBits, int passes) {
         if (to - from > CACHED_RECORDS && spare.length < to) {
             spare = new long[records.length];
         }
         keyMask = -1L << payloadBits;
+        mostPasses = passes;
         sort(records, spare, records, from, to);
     }
 
@@ -78,22 +91,24 @@ public final class RecordSort {
         int size = to - from;
         int maxDigit = Math.min(MAX_DIGIT_BITS, width(size));
         int bits = width(varying) - Long.numberOfTrailingZeros(varying);
-        boolean partly = bits > MAX_PASSES * maxDigit;
+        boolean partly = bits > mostPasses * maxDigit;
         int passes = partly ? 2 : (bits + maxDigit - 1) / maxDigit;
         int digit = partly ? Math.min(maxDigit, width(size) / 2 + 3) : (bits + passes - 1) / passes;
         int shift = partly ? width(varying) - 2 * digit : Long.numberOfTrailingZeros(varying);
         if (afterFirstPass.length < size) {
             afterFirstPass = new long[Math.min(CACHED_RECORDS, 2 * size)];
             afterSecondPass = new long[afterFirstPass.length];
-            counts = new int[1 << Math.min(MAX_DIGIT_BITS, width(afterFirstPass.length))];
+            Arrays.setAll(counts, pass -> new int[1 << Math.min(MAX_DIGIT_BITS, width(afterFirstPass.length))]);
         }
-        pass(source, from, to, shift, digit, afterFirstPass, 0);
+        int mask = (1 << digit) - 1;
+        findStarts(source, from, to, shift, digit, passes);
+        scatter(source, from, to, shift, mask, counts[0], afterFirstPass);
         switch (passes) {
             case 1 -> System.arraycopy(afterFirstPass, 0, home, from, size);
-            case 2 -> pass(afterFirstPass, 0, size, shift + digit, digit, home, from);
+            case 2 -> scatter(afterFirstPass, 0, size, shift + digit, mask, counts[1], home);
             default -> {
-                pass(afterFirstPass, 0, size, shift + digit, digit, afterSecondPass, 0);
-                pass(afterSecondPass, 0, size, shift + 2 * digit, digit, home, from);
+                scatter(afterFirstPass, 0, size, shift + digit, mask, counts[1], afterSecondPass);
+                scatter(afterSecondPass, 0, size, shift + 2 * digit, mask, counts[2], home);
             }
         }
         if (partly) {
@@ -125,11 +140,30 @@ public final class RecordSort {
         return to;
     }
 
-    private void pass(long[] source, int from, int to, int shift, int bits, long[] target, int targetFrom) {
-        Arrays.fill(counts, 0, 1 << bits, 0);
-        count(source, from, to, shift, (1 << bits) - 1, counts);
-        countsToStarts(counts, 1 << bits, targetFrom);
-        scatter(source, from, to, shift, (1 << bits) - 1, counts, target);
+    /** Counts the digits of all passes beforehand. The last of several writes to the records' own place. */
+    private void findStarts(long[] records, int from, int to, int shift, int digit, int passes) {
+        int mask = (1 << digit) - 1;
+        for (int pass = 0; pass < passes; pass++) {
+            Arrays.fill(counts[pass], 0, mask + 1, 0);
+        }
+        if (passes > 1) {
+            countTwo(records, from, to, shift, digit, counts[0], counts[1]);
+        }
+        if (passes != 2) {
+            count(records, from, to, shift + (passes - 1) * digit, mask, counts[passes - 1]);
+        }
+        for (int pass = 0; pass < passes; pass++) {
+            countsToStarts(counts[pass], mask + 1, pass > 0 && pass == passes - 1 ? from : 0);
+        }
+    }
+
+    private static void countTwo(long[] records, int from, int to, int shift, int digit, int[] low, int[] high) {
+        int mask = (1 << digit) - 1;
+        for (int i = from; i < to; i++) {
+            int both = (int) (records[i] >>> shift);
+            low[both & mask]++;
+            high[(both >>> digit) & mask]++;
+        }
     }
 
     private static void count(long[] records, int from, int to, int shift, int mask, int[] counts) {

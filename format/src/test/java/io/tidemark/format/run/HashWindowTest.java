@@ -28,6 +28,12 @@ class HashWindowTest {
         "200000, 0, 48"
     })
     void ordersByHashAndThenOrdinal(int count, int spanBits, int ordinalBits) {
+        check(count, spanBits, ordinalBits, false);
+        // Then the hashes crowd into the last partition.
+        check(count, spanBits, ordinalBits, true);
+    }
+
+    private static void check(int count, int spanBits, int ordinalBits, boolean fromTheStart) {
         Random random = new Random(count);
         long lowest = (1L << 48) - (1L << spanBits);
         HashBlock given = new HashBlock();
@@ -35,6 +41,10 @@ class HashWindowTest {
         given.ordinals = random.longs(count, 0, 1L << ordinalBits).sorted().toArray();
         given.size = count;
         HashWindow window = new HashWindow(new RecordSort(Strides.UNBROKEN));
+        List<Entry> expected = entriesOf(given).stream()
+                .sorted(Comparator.comparingLong(Entry::hash))
+                .toList();
+        window.expect(new Window(HashCuts.cut(fromTheStart ? 0 : lowest, 0), null, count, 1L << ordinalBits));
         window.add(given, 0, count / 3);
         window.add(given, count / 3, count);
 
@@ -49,10 +59,7 @@ class HashWindowTest {
         window.drainTo(encoder);
         encoder.finish();
 
-        assertThat(written)
-                .isEqualTo(entriesOf(given).stream()
-                        .sorted(Comparator.comparingLong(Entry::hash))
-                        .toList());
+        assertThat(written).isEqualTo(expected);
     }
 
     private static List<Entry> entriesOf(HashBlock block) {
