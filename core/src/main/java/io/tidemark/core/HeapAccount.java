@@ -37,6 +37,8 @@ public enum HeapAccount {
     FILE_READERS(ALL, 4),
     /** Footers whose work waits for nothing but their bytes. */
     DECODED_FOOTERS(ALL, 1),
+    /** The metadata of sources while it is parsed, which waits for nothing but its bytes. */
+    SOURCE_LOADS(ALL, 2),
 
     /** All that may be held for long. The rest is kept for commits and turns. */
     LASTING(ALL, 14),
@@ -56,6 +58,8 @@ public enum HeapAccount {
     RECENT_RANKS(LASTING, 1.5),
     /** The snapshots of all sources that reads have before the log does. */
     UNRECORDED(LASTING, 2),
+    /** The parsed metadata of the sources that are in use. */
+    SOURCE_METADATA(LASTING, 3),
 
     /** It leaves room for the largest commit. */
     READS(LASTING, 11),

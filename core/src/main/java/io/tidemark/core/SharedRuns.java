@@ -32,6 +32,20 @@ public final class SharedRuns<T> {
 
     /** The outcome of a run that begins after this call. */
     public CompletableFuture<T> next() {
+        return next(() -> scheduler.startForAll(this::drain));
+    }
+
+    /** As {@link #next}, for a thread that serves no request. If no run is under way, it makes that run itself. */
+    public CompletableFuture<T> nextHere() {
+        return next(() -> {
+            runOnce();
+            if (goesOn()) {
+                scheduler.startForAll(this::drain);
+            }
+        });
+    }
+
+    private CompletableFuture<T> next(Runnable ifIdle) {
         CompletableFuture<T> outcome;
         boolean idle;
         synchronized (this) {
@@ -41,20 +55,24 @@ public final class SharedRuns<T> {
             running = true;
         }
         if (idle) {
-            scheduler.startForAll(this::drain);
+            ifIdle.run();
         }
         return outcome;
     }
 
     private void drain() {
         while (goesOn()) {
-            gather.run();
-            CompletableFuture<T> outcome = take();
-            try {
-                outcome.complete(work.get());
-            } catch (RuntimeException | Error e) {
-                outcome.completeExceptionally(e);
-            }
+            runOnce();
+        }
+    }
+
+    private void runOnce() {
+        gather.run();
+        CompletableFuture<T> outcome = take();
+        try {
+            outcome.complete(work.get());
+        } catch (RuntimeException | Error e) {
+            outcome.completeExceptionally(e);
         }
     }
 

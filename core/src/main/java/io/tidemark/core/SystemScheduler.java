@@ -88,9 +88,15 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
             },
             new ThreadPoolExecutor.DiscardPolicy());
 
+    private final ThreadStarts starts = new ThreadStarts(System::nanoTime, this::onTimer);
+
     @Override
     public void after(Duration delay, Runnable work) {
-        timer.schedule(reportingErrors(() -> start(work)), delay.toNanos(), TimeUnit.NANOSECONDS);
+        onTimer(delay, () -> start(work));
+    }
+
+    private void onTimer(Duration delay, Runnable brief) {
+        timer.schedule(reportingErrors(brief), delay.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     @Override
@@ -167,9 +173,10 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     /** The timer's thread has the process's own priority to hand on. */
     private Executor entryTo(ExecutorService pool) {
         boolean staysLow = prepares && pool.equals(threads);
+        Executor entry = work -> starts.start(pool, work);
         return staysLow || !IS_PREPARED.get() || timer.isShutdown()
-                ? pool
-                : work -> timer.execute(() -> pool.execute(work));
+                ? entry
+                : work -> timer.execute(() -> entry.execute(work));
     }
 
     @Override

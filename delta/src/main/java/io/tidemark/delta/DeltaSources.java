@@ -60,6 +60,16 @@ public final class DeltaSources implements Sources {
     }
 
     @Override
+    public String mark(SourceName name) {
+        return name.delta() ? look(name).mark() : catalogs.mark(name);
+    }
+
+    @Override
+    public boolean needsWholeLoad(SourceName name) {
+        return !name.delta() && catalogs.needsWholeLoad(name);
+    }
+
+    @Override
     public SourceReader reader(String layout, ObjectStore store, Scheduler threads, ReadCache cache) {
         if (!DeltaLayout.isOne(layout)) {
             return catalogs.reader(layout, store, threads, cache);

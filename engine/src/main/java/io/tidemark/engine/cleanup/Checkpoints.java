@@ -1,6 +1,7 @@
 package io.tidemark.engine.cleanup;
 
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.job.RoundQueues;
 import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.TableLog;
@@ -40,9 +41,14 @@ public final class Checkpoints {
     }
 
     public void start() {
-        term.whenever("Checkpointing table " + term.state().name(), this::mayBeDue, PAUSE, this::writeIfDue);
+        term.whenever(
+                RoundQueues.Kind.CHORE,
+                "Checkpointing table " + term.state().name(),
+                this::mayBeDue,
+                PAUSE,
+                this::writeIfDue);
         // No record comes to a quiet log, so this has its age looked at.
-        term.lifetime()
+        term.rounds(RoundQueues.Kind.CHORE)
                 .repeat(
                         "Timing checkpoints",
                         () -> Collections.min(

@@ -6,6 +6,7 @@ import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.ages.AgeMemory;
 import io.tidemark.engine.ages.Sightings;
+import io.tidemark.engine.job.RoundQueues;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
@@ -85,7 +86,7 @@ public final class InstantAges {
 
     /** Until rounds of cleanup come often enough to pass them on. */
     void passOnEarly() {
-        term.lifetime()
+        term.rounds(RoundQueues.Kind.CHORE)
                 .repeatWhile(
                         () -> sightings.watched().compareTo(BETWEEN_NOTES.multipliedBy(2)) < 0,
                         "Noting the ages of table " + term.state().name(),

@@ -17,6 +17,7 @@ import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.RoundGaps;
+import io.tidemark.engine.job.RoundQueues;
 import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
@@ -104,19 +105,25 @@ public final class TableJobs {
 
     public void start() {
         TableState first = term.state();
-        term.scheduler().after(cleanInterval().dividedBy(FIRST_CLEAN_DIVISOR), () -> sweepInherited(first));
+        Lifetime upkeep = term.rounds(RoundQueues.Kind.UPKEEP);
+        upkeep.after(cleanInterval().dividedBy(FIRST_CLEAN_DIVISOR), () -> sweepInherited(first));
         String table = " table " + first.name();
-        Lifetime lifetime = term.lifetime();
         settling.start();
         digests.start();
         deletions.start();
         term.whenever("Merging the deletes of" + table, folding::mergeIsDue, TICK, folding::mergeNewRuns);
-        lifetime.repeat(
+        upkeep.repeat(
                 "Compacting" + table,
                 () -> Collections.max(List.of(TICK, compactRounds.untilDue(upkeepInterval()))),
                 this::compactIfDue);
-        term.whenever("Joining the small files of" + table, smallFiles::worthARound, TICK, this::compactInBackground);
         term.whenever(
+                RoundQueues.Kind.UPKEEP,
+                "Joining the small files of" + table,
+                smallFiles::worthARound,
+                TICK,
+                this::compactInBackground);
+        term.whenever(
+                RoundQueues.Kind.CHORE,
                 "Making room for the upkeep of" + table,
                 () -> settlingIsBehind() || smallFiles.mayBeBacklog(),
                 TICK,
@@ -126,14 +133,14 @@ public final class TableJobs {
                     }
                 });
         // Apart from the rest of cleanup, which may wait for a long job's pin.
-        lifetime.repeat("Moving the horizon of" + table, () -> untilDue(expireRounds), () -> {
+        upkeep.repeat("Moving the horizon of" + table, () -> untilDue(expireRounds), () -> {
             if (expireRounds.due(cleanInterval())) {
                 expireRounds.run(() -> cleanup.expire(retention(), Long.MAX_VALUE, Effort.BACKGROUND));
             }
         });
-        lifetime.repeat("Cleaning" + table, () -> untilDue(cleanRounds), this::cleanIfDue);
+        upkeep.repeat("Cleaning" + table, () -> untilDue(cleanRounds), this::cleanIfDue);
         TwinRepair twins = new TwinRepair(term);
-        lifetime.repeat("Checking the twins of" + table, () -> untilDue(twinRounds), () -> {
+        upkeep.repeat("Checking the twins of" + table, () -> untilDue(twinRounds), () -> {
             if (twinRounds.due(cleanInterval())) {
                 twinRounds.run(() -> {
                     twins.round();
@@ -367,7 +374,7 @@ public final class TableJobs {
         if (!lifetime.attempt(
                 "Cleaning table " + first.name(),
                 () -> sweepBehindACheckpoint(cleanup.markAsOf(first), Sweep.TO_THE_END))) {
-            term.scheduler().after(cleanInterval(), () -> sweepInherited(first));
+            term.rounds(RoundQueues.Kind.UPKEEP).after(cleanInterval(), () -> sweepInherited(first));
         } else if (lifetime.alive()) {
             lifetime.attempt("Erasing in table " + first.name(), () -> {
                 eraseIfDue();

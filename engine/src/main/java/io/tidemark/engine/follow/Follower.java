@@ -7,6 +7,7 @@ import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.cleanup.StagedTables;
+import io.tidemark.engine.job.CatalogQueue;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.Sources;
@@ -25,6 +26,7 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -73,12 +75,19 @@ public final class Follower {
     private static final Duration LONGEST_WAIT_FOR_A_WORKER = Duration.ofSeconds(10);
     private static final Duration PAUSE_WHILE_STUCK = Duration.ofSeconds(5);
     private static final Duration WAIT_FOR_COLUMNS = Duration.ofSeconds(5);
+
+    /** A record of the table's own, such as a rise of its level, may give the follower work though the source has not changed. */
+    private static final Duration LONGEST_GAP_OF_RUNS = Duration.ofMinutes(1);
+
     private static final int ATTEMPTS = 3;
     private static final Duration LONGEST_RACE_WITH_A_CLEANUP = Duration.ofMinutes(1);
     private static final int MOST_WAITS = 1024;
 
     /** A snapshot that could not be followed. Trying again may mean reading the whole list of files, so it is paced. */
     private record Stuck(long snapshotId, TidemarkException error, long sinceNanos, Duration cost) {}
+
+    /** What a run ended with. The head itself would keep the source's whole history in memory. */
+    private record Reached(String mark, long instant, long sinceNanos) {}
 
     private record Retake(Set<Long> fileIds, AtomicBoolean done) {}
 
@@ -115,7 +124,7 @@ public final class Follower {
     private volatile boolean stopped;
 
     /** Null if the last run failed. */
-    private volatile @Nullable SourceHead reached;
+    private volatile @Nullable Reached reached;
 
     private volatile @Nullable Findings toMend;
     private final AtomicReference<@Nullable Set<Long>> toBindAgain = new AtomicReference<>();
@@ -145,6 +154,7 @@ public final class Follower {
             term.lostFiles().explainWith(this::expireIfRemoved);
 
             term.lifetime()
+                    .timedBy((delay, poll) -> catalog().after(delay, poll))
                     .repeat(
                             "Following the source of table " + term.state().name(),
                             () -> Duration.ofMillis(
@@ -155,10 +165,14 @@ public final class Follower {
 
     /** A read's look counts as one. */
     private Duration untilNextPoll() {
-        return frequency
-                .gapOfLooks()
-                .multipliedBy(lookFailed ? GAPS_AFTER_A_FAILED_LOOK : 1)
+        Duration usual = frequency.gapOfLooks();
+        Duration paced = Collections.min(List.of(catalog().stretched(usual), Sources.GAP_WHILE_IDLE));
+        return Collections.max(List.of(paced, usual.multipliedBy(lookFailed ? GAPS_AFTER_A_FAILED_LOOK : 1)))
                 .minus(term.scheduler().since(polledNanos));
+    }
+
+    private CatalogQueue catalog() {
+        return term.queues().of(following().source());
     }
 
     private void pollIfDue() {
@@ -167,9 +181,32 @@ public final class Follower {
         }
         polledNanos = term.scheduler().nanoTime();
         unnamed = !hasName.getAsBoolean();
-        if (!unnamed) {
-            term.scheduler().awaitDone(runs.next(), Duration.ofDays(1));
+        if (!unnamed && !isSeenUnchanged()) {
+            term.scheduler().awaitDone(runs.nextHere(), Duration.ofDays(1));
         }
+    }
+
+    /** Spares a run that is likely to find nothing to do, so that the source's history need not be read or kept in memory for it. */
+    private boolean isSeenUnchanged() {
+        Sources sources = term.node().sources();
+        boolean isIdle = frequency.gapOfLooks().equals(Sources.GAP_WHILE_IDLE);
+        if (!(reached instanceof Reached last)
+                || !(isIdle || sources.needsWholeLoad(following().source()))
+                || checks.isDue()
+                || (last.instant != term.state().instant()
+                        && term.scheduler().since(last.sinceNanos).compareTo(LONGEST_GAP_OF_RUNS) > 0)) {
+            return false;
+        }
+        long startNanos = term.scheduler().nanoTime();
+        try {
+            if (!sources.mark(following().source()).equals(last.mark)) {
+                return false;
+            }
+        } catch (TidemarkException reportedByTheRun) {
+            return false;
+        }
+        caughtUpNanos = startNanos;
+        return true;
     }
 
     /** Whether nothing is left to do, and no commit is likely to come soon. It makes no request. */
@@ -190,7 +227,7 @@ public final class Follower {
     /** So that the first look at the resting table comes within one gap of this one. */
     public void lookBeforeResting() {
         if (!unnamed && lag().compareTo(LONGEST_SLEEP) > 0) {
-            term.scheduler().awaitDone(runs.next(), Duration.ofDays(1));
+            term.scheduler().awaitDone(runs.nextHere(), Duration.ofDays(1));
         }
     }
 
@@ -198,7 +235,7 @@ public final class Follower {
     public Optional<String> stop() {
         stopped = true;
         term.scheduler().awaitDone(runs.next(), Duration.ofDays(1));
-        return Optional.of(reached instanceof SourceHead last ? last.mark() : "behind")
+        return Optional.of(reached instanceof Reached last ? last.mark() : "behind")
                 .filter(_ -> hasName.getAsBoolean());
     }
 
@@ -418,10 +455,12 @@ public final class Follower {
             throw Term.ended();
         }
 
-        SourceHead outcome = null;
+        Reached outcome = null;
         try {
-            outcome = followAndReport();
-            return outcome;
+            SourceHead head = followAndReport();
+            outcome = new Reached(
+                    head.mark(), term.state().instant(), term.scheduler().nanoTime());
+            return head;
         } finally {
             frequency.note(term.state());
             reached = outcome;
@@ -548,6 +587,11 @@ public final class Follower {
         try {
             head = way.look(following().source());
             return head.seenBy(term.state());
+        } catch (TidemarkException e) {
+            if (head == null && !lookFailed && e.code() == ErrorCode.UNAVAILABLE) {
+                catalog().noteRefusal();
+            }
+            throw e;
         } finally {
             lookFailed = head == null;
         }

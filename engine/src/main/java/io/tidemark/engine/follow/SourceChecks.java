@@ -3,6 +3,7 @@ package io.tidemark.engine.follow;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.RoundQueues;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.timeline.change.SnapshotsDoubted;
@@ -98,13 +99,21 @@ final class SourceChecks {
         return running.get();
     }
 
+    boolean isDue() {
+        return !running.get() && isDue(term.state());
+    }
+
     /** For a table that has just reached this head. */
     void startIfDue(SourceHead head) {
         TableState state = term.state();
+        // It holds the head, and so does not queue: the next poll comes back for it. Reads may be waiting for a doubt
+        // to be cleared.
+        boolean inDoubt = doubted.get() != NONE || doubtedThrough(state) > 0;
         if (isDue(state)
+                && (inDoubt || term.queues().of(RoundQueues.Kind.COMPARISON).hasRoom())
                 && (isSmall(state) || comparisonOf(state).hasWorkers())
                 && running.compareAndSet(false, true)) {
-            term.scheduler().start(() -> {
+            (inDoubt ? term.lifetime() : term.rounds(RoundQueues.Kind.COMPARISON)).after(Duration.ZERO, () -> {
                 long startNanos = term.scheduler().nanoTime();
                 if (!term.lifetime()
                         .attempt("Comparing table " + state.name() + " with its source", () -> check(head, state))) {

@@ -1,26 +1,30 @@
 package io.tidemark.engine.job;
 
+import io.tidemark.engine.Lifetime;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
 /** See {@link Term#whenever}. */
-record RecurringJob(Term term, String what, BooleanSupplier due, Duration pause, Runnable step, AtomicBoolean running) {
-    RecurringJob(Term term, String what, BooleanSupplier due, Duration pause, Runnable step) {
-        this(term, what, due, pause, step, new AtomicBoolean());
+record RecurringJob(
+        Lifetime rounds, String what, BooleanSupplier due, Duration pause, Runnable step, AtomicBoolean running) {
+    RecurringJob(Lifetime rounds, String what, BooleanSupplier due, Duration pause, Runnable step) {
+        this(rounds, what, due, pause, step, new AtomicBoolean());
     }
 
     void startIfDue() {
-        if (!running.get() && term.lifetime().alive() && due.getAsBoolean() && running.compareAndSet(false, true)) {
-            term.scheduler().after(Duration.ZERO, this::run);
+        if (!running.get() && rounds.alive() && due.getAsBoolean() && running.compareAndSet(false, true)) {
+            rounds.after(Duration.ZERO, this::runIfDue);
         }
     }
 
-    private void run() {
-        term.lifetime().attempt(what, step);
-        term.scheduler().after(pause, () -> {
+    private void runIfDue() {
+        if (due.getAsBoolean()) {
+            rounds.attempt(what, step);
+            rounds.after(pause, this::runIfDue);
+        } else {
             running.set(false);
             startIfDue();
-        });
+        }
     }
 }

@@ -12,6 +12,7 @@ import io.tidemark.engine.dispatch.TaskBoard;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.log.Sequencer;
+import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +30,7 @@ public record Term(
         Sequencer sequencer,
         TaskBoard board,
         Lifetime lifetime,
-
+        RoundQueues queues,
         LostFiles lostFiles,
         Backfills backfills,
         ReadFaults readFaults,
@@ -43,6 +44,7 @@ public record Term(
             Sequencer sequencer,
             TaskBoard board,
             Lifetime lifetime,
+            RoundQueues queues,
             Consumer<Change> readBack,
             Supplier<TimeUnits> timeUnits) {
         this(
@@ -50,6 +52,7 @@ public record Term(
                 sequencer,
                 board,
                 lifetime,
+                queues,
                 new LostFiles(),
                 new Backfills(),
                 new ReadFaults(node),
@@ -130,14 +133,33 @@ public record Term(
         });
     }
 
+    /** This term's life, for steps that take their turns with those of other tables. */
+    public Lifetime rounds(RoundQueues.Kind kind) {
+        return lifetime.timedBy((delay, round) -> {
+            // A build waits for its table's indexing, and has a thread anyway.
+            if (kind == RoundQueues.Kind.INDEXING
+                    && state().indexes().values().stream().anyMatch(Index::building)) {
+                scheduler().after(delay, round);
+            } else {
+                queues.of(kind).after(delay, round);
+            }
+        });
+    }
+
+    /** For a step of {@linkplain RoundQueues.Kind#INDEXING indexing}. */
+    public Signal.Watch whenever(String what, BooleanSupplier due, Duration pause, Runnable step) {
+        return whenever(RoundQueues.Kind.INDEXING, what, due, pause, step);
+    }
+
     /**
      * Runs a step again and again while it is due, and holds no thread while it is not. The test runs after each batch on
      * the sequencer's thread, so it must be cheap.
      *
      * @param pause the least time between two steps
      */
-    public Signal.Watch whenever(String what, BooleanSupplier due, Duration pause, Runnable step) {
-        return changes().watch(new RecurringJob(this, what, due, pause, step)::startIfDue);
+    public Signal.Watch whenever(
+            RoundQueues.Kind kind, String what, BooleanSupplier due, Duration pause, Runnable step) {
+        return changes().watch(new RecurringJob(rounds(kind), what, due, pause, step)::startIfDue);
     }
 
     public static TidemarkException ended() {

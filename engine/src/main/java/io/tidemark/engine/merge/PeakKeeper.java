@@ -1,6 +1,7 @@
 package io.tidemark.engine.merge;
 
 import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.RoundQueues;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyEncoder;
@@ -51,7 +52,7 @@ public final class PeakKeeper {
     public void start() {
         TableState first = term.state();
         if (first.schema().ranked()) {
-            term.lifetime()
+            term.rounds(RoundQueues.Kind.UPKEEP)
                     .repeat(
                             "Noting the greatest ranks of table " + first.name(),
                             Duration.ofMillis(term.settings().upkeepMillis()),

@@ -3,6 +3,7 @@ package io.tidemark.engine.repair;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.job.NamedObjects;
+import io.tidemark.engine.job.RoundQueues;
 import io.tidemark.engine.job.Term;
 import io.tidemark.store.Twins;
 import io.tidemark.store.health.RetiredStores;
@@ -44,7 +45,7 @@ public final class AbsentStores {
 
     public void start() {
         if (stores.hasFurtherStores()) {
-            term.lifetime()
+            term.rounds(RoundQueues.Kind.INDEXING)
                     .repeat("Doing without a store in table " + term.state().name(), INTERVAL, this::round);
         }
     }

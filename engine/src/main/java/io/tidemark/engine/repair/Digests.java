@@ -4,6 +4,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.compaction.CompactionPlan;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.RoundQueues;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.format.parquet.ParquetSource;
@@ -50,7 +51,12 @@ public final class Digests {
     }
 
     public void start() {
-        term.whenever("Taking the digests of table " + term.state().name(), this::pending, PAUSE, this::takeNew);
+        term.whenever(
+                RoundQueues.Kind.UPKEEP,
+                "Taking the digests of table " + term.state().name(),
+                this::pending,
+                PAUSE,
+                this::takeNew);
     }
 
     /** A table does not rest meanwhile. */
@@ -147,11 +153,12 @@ public final class Digests {
         firstPutOff = Math.min(firstPutOff, file.id());
         if (first) {
             long known = term.state().files().nextId();
-            term.scheduler().after(Duration.ofMillis(term.settings().upkeepMillis()), () -> {
-                lastedBefore = known;
-                revisits = true;
-                term.changes().raise();
-            });
+            term.rounds(RoundQueues.Kind.CHORE)
+                    .after(Duration.ofMillis(term.settings().upkeepMillis()), () -> {
+                        lastedBefore = known;
+                        revisits = true;
+                        term.changes().raise();
+                    });
         }
     }
 

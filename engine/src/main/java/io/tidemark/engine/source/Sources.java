@@ -44,6 +44,16 @@ public interface Sources {
      */
     SourceHead look(SourceName name);
 
+    /** The {@linkplain SourceHead#mark mark} of a {@link #look}, for a source that seldom changes. Its metadata need not be in memory. */
+    default String mark(SourceName name) {
+        return look(name).mark();
+    }
+
+    /** Whether a {@link #look} would read the source's whole metadata where a {@link #mark} need not. It makes no request. */
+    default boolean needsWholeLoad(SourceName name) {
+        return false;
+    }
+
     /** Needs no catalog, and makes no request. The layout is that of a {@link SourceHead}. */
     SourceReader reader(String layout, ObjectStore store, Scheduler scheduler, ReadCache cache);
 

@@ -39,7 +39,10 @@ public final class CatalogFileIO implements FileIO {
     @Override
     public InputFile newInputFile(String path) {
         try {
-            return io().newInputFile(path);
+            return MetadataLoad.current()
+                    .filter(_ -> path.contains(".metadata.json"))
+                    .map(load -> load.open(io(), path))
+                    .orElseGet(() -> io().newInputFile(path));
         } catch (TidemarkException e) {
             // After any other exception, clients try again for a minute and a half.
             throw new NotFoundException(e, "%s", e.getMessage());

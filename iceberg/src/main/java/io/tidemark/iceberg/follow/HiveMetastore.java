@@ -1,15 +1,12 @@
 package io.tidemark.iceberg.follow;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.iceberg.metadata.StoreFileIO;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.CatalogUtil;
-import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.NoSuchIcebergTableException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
@@ -26,7 +23,7 @@ import org.apache.thrift.transport.TSocket;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a Hive metastore where a table's metadata is. That is one call, for which Hive's own client would bring all of Hadoop. */
-record HiveMetastore(Map<String, String> properties, StoreFileIO io) {
+record HiveMetastore(Map<String, String> properties) {
     private static final int TIMEOUT_MILLIS = 8_000;
     private static final String CATALOG = "metastore.catalog.default";
 
@@ -47,7 +44,7 @@ record HiveMetastore(Map<String, String> properties, StoreFileIO io) {
         return properties.getOrDefault("hadoop." + CATALOG, properties.get(CATALOG));
     }
 
-    TableMetadata load(TableIdentifier table, @Nullable TableMetadata last) {
+    String metadataFileOf(TableIdentifier table) {
         Map<String, String> reply = askAny(table);
         if (reply.containsKey(NO_SUCH_TABLE)) {
             throw new NoSuchTableException("%s", reply.get(NO_SUCH_TABLE));
@@ -59,9 +56,7 @@ record HiveMetastore(Map<String, String> properties, StoreFileIO io) {
         if (location == null || !"iceberg".equalsIgnoreCase(reply.get(PARAMETERS + "table_type"))) {
             throw new NoSuchIcebergTableException("%s", table);
         }
-        return last != null && location.equals(last.metadataFileLocation())
-                ? last
-                : TableMetadataParser.read(io, location);
+        return location;
     }
 
     private Map<String, String> askAny(TableIdentifier table) {

@@ -1,7 +1,13 @@
 package io.tidemark.iceberg.follow;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapAccount;
+import io.tidemark.core.HeapLimit;
+import io.tidemark.core.NoRoomException;
 import io.tidemark.core.ReadCache;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.source.SourceFile;
@@ -11,6 +17,7 @@ import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.footer.FileField;
+import io.tidemark.iceberg.follow.KeptMetadata.Loaded;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.NamedFiles;
@@ -29,6 +36,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -44,6 +53,7 @@ import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.ServiceFailureException;
 import org.apache.iceberg.exceptions.ServiceUnavailableException;
+import org.jspecify.annotations.Nullable;
 
 /** A node's catalogs. Concurrent looks at one table share a request. */
 public final class IcebergSources implements Sources, AutoCloseable {
@@ -54,6 +64,11 @@ public final class IcebergSources implements Sources, AutoCloseable {
     private static final Duration LONGEST_LOOK = Duration.ofSeconds(30);
     private static final Duration GAP_OF_RECONNECTS = Duration.ofSeconds(10);
     private static final Duration GAP_OF_CONFIG_READS = Duration.ofMinutes(1);
+    private static final Duration LOOKS_KEPT_UNUSED = Duration.ofMinutes(5);
+    private static final Duration MARKS_KEPT_UNUSED = Duration.ofDays(1);
+
+    /** What is left in memory of a source that is not in use. */
+    private record Marked(MetadataLoad.Version version, String location, String place, String mark) {}
 
     private final Scheduler scheduler;
     private final ObjectStore ownStore;
@@ -62,7 +77,9 @@ public final class IcebergSources implements Sources, AutoCloseable {
     private final LongAdder loads = new LongAdder();
     private final BiConsumer<SourceName, TableMetadata> onLoad;
     private final Map<String, SourceCatalog> catalogs = new TreeMap<>();
-    private final Map<SourceName, Looks<TableMetadata>> looks = new ConcurrentHashMap<>();
+    private final KeptMetadata kept;
+    private final Cache<SourceName, Marked> marks;
+    private final Cache<SourceName, Looks<Loaded>> looks;
     private final Map<String, Long> reconnectedNanos = new ConcurrentHashMap<>();
     private final Map<String, Long> configReadNanos = new ConcurrentHashMap<>();
 
@@ -87,16 +104,70 @@ public final class IcebergSources implements Sources, AutoCloseable {
         this.ownStore = store;
         this.policies = policies;
         this.registration = scheduler.uniqueName();
+        this.kept = new KeptMetadata(scheduler);
+        this.marks = forgettingAfter(MARKS_KEPT_UNUSED);
+        this.looks = forgettingAfter(LOOKS_KEPT_UNUSED);
 
         properties.forEach((name, given) -> {
             StoreFileIO io = guarded(name, store);
-            catalogs.put(name, new SourceCatalog(name, given, CatalogFileIO.register(registration + name, io), io));
+            catalogs.put(
+                    name,
+                    new SourceCatalog(
+                            name,
+                            given,
+                            CatalogFileIO.register(registration + name, io),
+                            io,
+                            scheduler,
+                            () -> kept.forgetAllOf(name)));
         });
+    }
+
+    private <V> Cache<SourceName, V> forgettingAfter(Duration unused) {
+        return Caffeine.newBuilder()
+                .expireAfterAccess(unused)
+                .ticker(scheduler::nanoTime)
+                .executor(Runnable::run)
+                .build();
     }
 
     @Override
     public SourceHead look(SourceName name) {
-        return headOf(name, metadata(name));
+        return markedHeadOf(name, loadShared(name));
+    }
+
+    @Override
+    public String mark(SourceName name) {
+        Marked before = marks.getIfPresent(name);
+        boolean stands = before != null && before.place.equals(placeOf(name, before.location));
+        Optional<Loaded> changed =
+                load(catalogOf(name), name, before == null ? null : before.version, stands, new AtomicInteger());
+        if (changed.isEmpty()) {
+            return Objects.requireNonNull(before).mark;
+        }
+        onLoad.accept(name, changed.get().metadata());
+        String mark = markedHeadOf(name, changed.get()).mark();
+        if (before != null && !mark.equals(before.mark)) {
+            // Its follower is about to ask for it.
+            kept.keep(name, changed.get());
+        }
+        return mark;
+    }
+
+    @Override
+    public boolean needsWholeLoad(SourceName name) {
+        return marks.getIfPresent(name) != null && !kept.has(name);
+    }
+
+    private SourceHead markedHeadOf(SourceName name, Loaded loaded) {
+        IcebergHead head = icebergHeadOf(name, loaded.metadata());
+        if (!(loaded.version() instanceof MetadataLoad.Version version)) {
+            marks.invalidate(name);
+        } else if (!(marks.getIfPresent(name) instanceof Marked known
+                && known.version.equals(version)
+                && known.place.equals(head.place()))) {
+            marks.put(name, new Marked(version, loaded.metadata().location(), head.place(), head.mark()));
+        }
+        return head;
     }
 
     @Override
@@ -105,16 +176,21 @@ public final class IcebergSources implements Sources, AutoCloseable {
     }
 
     public SourceHead headOf(SourceName name, TableMetadata metadata) {
+        return icebergHeadOf(name, metadata);
+    }
+
+    private IcebergHead icebergHeadOf(SourceName name, TableMetadata metadata) {
         return Json.read(
-                "metadata of " + name, () -> new IcebergHead(name.catalog(), metadata, placeOf(name, metadata)));
+                "metadata of " + name,
+                () -> new IcebergHead(name.catalog(), metadata, placeOf(name, metadata.location())));
     }
 
     /** A folder may move and leave a link behind. Only the table's files need to lie in an allowed place. */
-    private String placeOf(SourceName name, TableMetadata metadata) {
+    private String placeOf(SourceName name, String location) {
         try {
-            return guarded(name.catalog(), ownStore).locate(metadata.location());
+            return guarded(name.catalog(), ownStore).locate(location);
         } catch (TidemarkException elsewhere) {
-            return metadata.location();
+            return location;
         }
     }
 
@@ -142,20 +218,23 @@ public final class IcebergSources implements Sources, AutoCloseable {
 
     /** As {@link #look}, in Iceberg's own terms. */
     public TableMetadata metadata(SourceName name) {
+        return loadShared(name).metadata();
+    }
+
+    private Loaded loadShared(SourceName name) {
+        SourceCatalog catalog = catalogOf(name);
+        Loaded loaded = looks.get(name, _ -> looksAt(catalog, name)).next();
+        onLoad.accept(name, loaded.metadata());
+        return loaded;
+    }
+
+    private SourceCatalog catalogOf(SourceName name) {
         SourceCatalog catalog = catalogs.get(name.catalog());
         if (catalog == null) {
             throw ErrorCode.INVALID.error("There is no catalog '" + name.catalog() + "'. This node has "
                     + catalogs.keySet() + ". Start every server with --catalog " + name.catalog() + "=FILE.");
         }
-        try {
-            TableMetadata metadata =
-                    looks.computeIfAbsent(name, _ -> looksAt(catalog, name)).next();
-            onLoad.accept(name, metadata);
-            return metadata;
-        } catch (TidemarkException e) {
-            looks.values().removeIf(Looks::isGivenUp);
-            throw e;
-        }
+        return catalog;
     }
 
     /** Gives the ids of the columns that one of the table's files has, from its fields. */
@@ -200,6 +279,7 @@ public final class IcebergSources implements Sources, AutoCloseable {
     @Override
     public void close() {
         catalogs.values().forEach(SourceCatalog::close);
+        kept.close();
         catalogs.keySet().forEach(name -> CatalogFileIO.unregister(registration + name));
     }
 
@@ -236,41 +316,92 @@ public final class IcebergSources implements Sources, AutoCloseable {
         return metadata;
     }
 
-    private Looks<TableMetadata> looksAt(SourceCatalog catalog, SourceName name) {
+    private Looks<Loaded> looksAt(SourceCatalog catalog, SourceName name) {
         Runnable unblock = () -> {
             if (catalog.mayRunOutOfConnections() && mayReconnect(name.catalog())) {
                 scheduler.start(catalog::reconnect);
             }
         };
+        AtomicInteger arriving = new AtomicInteger();
         return new Looks<>(
                 scheduler,
                 catalog.mayRunOutOfConnections() ? 1 : MOST_LOOKS_AT_ONCE,
-                new RepeatedQuestion<>(scheduler, catalog.repeatedLoads(), () -> load(catalog, name), unblock));
+                new RepeatedQuestion<>(
+                        scheduler,
+                        catalog.repeatedLoads(),
+                        () -> loadUnlessKept(catalog, name, arriving),
+                        () -> arriving.get() > 0,
+                        unblock));
     }
 
-    private TableMetadata load(SourceCatalog catalog, SourceName name) {
+    private Loaded loadUnlessKept(SourceCatalog catalog, SourceName name, AtomicInteger arriving) {
+        Loaded before = kept.of(name);
+        MetadataLoad.Version last = marks.getIfPresent(name) instanceof Marked marked ? marked.version : null;
+        Optional<Loaded> changed =
+                load(catalog, name, before == null ? last : before.version(), before != null, arriving);
+        changed.ifPresent(loaded -> kept.keep(name, loaded));
+        return changed.orElseGet(() -> Objects.requireNonNull(before));
+    }
+
+    /** @param arriving counts this load while it reads a large answer, or waits for the memory for one */
+    private Optional<Loaded> loadOnce(
+            SourceCatalog catalog,
+            SourceName name,
+            MetadataLoad.@Nullable Version known,
+            boolean skipsKnown,
+            AtomicInteger arriving) {
+        loads.increment();
+        AtomicBoolean large = new AtomicBoolean();
+        try (ReadRoom room = ReadRoom.patientIn(scheduler, HeapAccount.SOURCE_LOADS)) {
+            MetadataLoad load =
+                    new MetadataLoad(known, skipsKnown, new HeapLimit("the metadata of " + name).on(bytes -> {
+                                if (!large.getAndSet(true)) {
+                                    arriving.incrementAndGet();
+                                }
+                                room.take(bytes);
+                            }));
+            return catalog.load(name, load)
+                    .map(metadata -> new Loaded(requireKnownVersion(name, metadata), load.version()));
+        } finally {
+            if (large.get()) {
+                arriving.decrementAndGet();
+            }
+        }
+    }
+
+    /** Empty if it skips the known version, and the source still has that. */
+    private Optional<Loaded> load(
+            SourceCatalog catalog,
+            SourceName name,
+            MetadataLoad.@Nullable Version known,
+            boolean skipsKnown,
+            AtomicInteger arriving) {
         if (configReadNanos.putIfAbsent(name.catalog(), scheduler.nanoTime()) != null
                 && isDue(configReadNanos, name.catalog(), GAP_OF_CONFIG_READS)) {
             scheduler.start(catalog::rereadConfig);
         }
-        CompletableFuture<TableMetadata> loading = scheduler.fork(() -> {
+        CompletableFuture<Optional<Loaded>> loading = scheduler.fork(() -> {
             try {
-                loads.increment();
-                return catalog.load(name);
+                return loadOnce(catalog, name, known, skipsKnown, arriving);
+            } catch (ConditionalClient.Throttled | NoSuchTableException | NoRoomException noUseAtOnce) {
+                throw noUseAtOnce;
             } catch (RuntimeException first) {
                 // The connection may have been idle too long, or the source's cleanup has just taken the metadata file.
-                loads.increment();
-                return catalog.load(name);
+                return loadOnce(catalog, name, known, skipsKnown, arriving);
             }
         });
         try {
-            if (!scheduler.awaitDone(loading, LONGEST_LOOK)) {
-                throw new IllegalStateException("no answer in " + LONGEST_LOOK.toSeconds() + " s");
+            while (!scheduler.awaitDone(loading, LONGEST_LOOK)) {
+                if (arriving.get() == 0) {
+                    throw new IllegalStateException("no answer in " + LONGEST_LOOK.toSeconds() + " s");
+                }
             }
-            return requireKnownVersion(name, scheduler.await(loading));
+            return scheduler.await(loading);
         } catch (NoSuchIcebergTableException e) {
             throw ErrorCode.INVALID.error("Cannot follow " + name + ": it is not an Iceberg table", e);
         } catch (NoSuchTableException | NoSuchNamespaceException e) {
+            kept.forget(name);
+            marks.invalidate(name);
             throw ErrorCode.NOT_FOUND.error("Catalog '" + name.catalog() + "' has no table " + name.table(), e);
         } catch (RuntimeException e) {
             List<Throwable> causes = Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
@@ -282,7 +413,7 @@ public final class IcebergSources implements Sources, AutoCloseable {
             }
             if (!loading.isDone()) {
                 scheduler.start(catalog::close);
-            } else if (!isAnswer(e) || mayReconnect(name.catalog())) {
+            } else if (!(e instanceof ConditionalClient.Throttled) && (!isAnswer(e) || mayReconnect(name.catalog()))) {
                 scheduler.start(catalog::reconnect);
             }
             String why = causes.stream()

@@ -24,8 +24,8 @@ final class Looks<T> {
     private final int mostAtOnce;
     private final SharedRuns<CompletableFuture<T>> runs;
 
-    /** The oldest first. Only the runs use it. */
-    private final Deque<CompletableFuture<T>> underWay = new ArrayDeque<>();
+    /** The oldest first. Each ends with its question, and does not hold the answer. Only the runs use it. */
+    private final Deque<CompletableFuture<?>> underWay = new ArrayDeque<>();
 
     private long begunNanos;
     private volatile Duration usualTime = Duration.ZERO;
@@ -45,14 +45,9 @@ final class Looks<T> {
         return scheduler.await(scheduler.await(runs.next()));
     }
 
-    /** Nobody has asked again since it failed, as with a name that was mistyped. */
-    boolean isGivenUp() {
-        return pause.isPositive() && scheduler.since(failedNanos).compareTo(LONGEST_PAUSE.multipliedBy(30)) > 0;
-    }
-
     /** Questions are spread over the time of an answer, and go one at a time to a catalog that has failed. */
     private void awaitTurn(Pace pace) {
-        if (underWay.peekLast() instanceof CompletableFuture<T> last) {
+        if (underWay.peekLast() instanceof CompletableFuture<?> last) {
             Duration stagger = Collections.max(List.of(LEAST_STAGGER, usualTime.dividedBy(mostAtOnce)));
             scheduler.awaitDone(
                     last, Collections.max(List.of(Duration.ZERO, stagger.minus(scheduler.since(begunNanos)))));
@@ -73,7 +68,7 @@ final class Looks<T> {
     private CompletableFuture<T> begin(Supplier<T> load) {
         begunNanos = scheduler.nanoTime();
         CompletableFuture<T> answer = scheduler.fork(() -> ask(load));
-        underWay.addLast(answer);
+        underWay.addLast(answer.handle((_, _) -> true));
         return answer;
     }
 

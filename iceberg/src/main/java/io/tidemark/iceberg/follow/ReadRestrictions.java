@@ -42,7 +42,8 @@ final class ReadRestrictions extends JsonDeserializer<LoadTableResponse> {
 
     @Override
     public LoadTableResponse deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-        JsonNode reply = context.readTree(parser);
+        JsonNode reply = context.readTree(
+                MetadataLoad.current().map(load -> load.charging(parser)).orElse(parser));
         if (!reply.path("read-restrictions").valueStream().allMatch(ReadRestrictions::demandsNothing)) {
             throw ErrorCode.INVALID.error(
                     "Cannot follow a table with read-restrictions: Tidemark applies no row filter and no mask."

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -21,14 +22,24 @@ final class RepeatedQuestion<T> implements Supplier<T> {
     private final Scheduler scheduler;
     private final Semaphore copies;
     private final Supplier<T> question;
+    private final BooleanSupplier isArriving;
     private final Runnable beforeACopy;
     private volatile Duration patience = LEAST_PATIENCE.multipliedBy(2);
 
-    /** @param copies bounds those under way, for all of a catalog's tables */
-    RepeatedQuestion(Scheduler scheduler, Semaphore copies, Supplier<T> question, Runnable beforeACopy) {
+    /**
+     * @param copies bounds those under way, for all of a catalog's tables
+     * @param isArriving whether a large answer is being read, which a copy would only slow
+     */
+    RepeatedQuestion(
+            Scheduler scheduler,
+            Semaphore copies,
+            Supplier<T> question,
+            BooleanSupplier isArriving,
+            Runnable beforeACopy) {
         this.scheduler = scheduler;
         this.copies = copies;
         this.question = question;
+        this.isArriving = isArriving;
         this.beforeACopy = beforeACopy;
     }
 
@@ -36,7 +47,7 @@ final class RepeatedQuestion<T> implements Supplier<T> {
     public T get() {
         CompletableFuture<Timed<T>> earliest = scheduler.fork(this::ask);
         while (!scheduler.awaitDone(earliest, patience)) {
-            if (copies.tryAcquire()) {
+            if (!isArriving.getAsBoolean() && copies.tryAcquire()) {
                 earliest = earliest.applyToEither(scheduler.fork(this::askAgain), answer -> answer);
             }
         }

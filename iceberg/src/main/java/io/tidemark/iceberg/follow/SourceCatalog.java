@@ -1,13 +1,19 @@
 package io.tidemark.iceberg.follow;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.store.Locations;
 import io.tidemark.timeline.state.SourceName;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -18,7 +24,7 @@ import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.MetadataTableType;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.catalog.SessionCatalog;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -46,23 +52,37 @@ final class SourceCatalog implements AutoCloseable {
             Map.of("jdbc.init-catalog-tables", "false", "jdbc.schema-version", "V0");
 
     private static final int MOST_REPEATED_LOADS = 32;
+    private static final Duration SHARED_ATTEMPT = Duration.ofSeconds(2);
 
     /** @param use each load holds its read lock */
-    private record Client(
-            Catalog catalog, AutoCloseable closer, Map<TableIdentifier, TableOperations> loaded, ReadWriteLock use) {
+    private record Client(Catalog catalog, AutoCloseable closer, ReadWriteLock use) {
         Client(Catalog catalog, AutoCloseable closer) {
-            this(catalog, closer, new ConcurrentHashMap<>(), new ReentrantReadWriteLock());
+            this(catalog, closer, new ReentrantReadWriteLock());
         }
     }
 
+    private record Attempt(CompletableFuture<Client> outcome, long startNanos) {}
+
     private final String name;
+    private final Scheduler scheduler;
+    private final Runnable onNewDemands;
     private final Map<String, String> properties = new HashMap<>(DEFAULTS);
     private final StoreFileIO io;
     private final Semaphore repeatedLoads = new Semaphore(MOST_REPEATED_LOADS);
-    private final Map<TableIdentifier, TableMetadata> lastFromHive = new ConcurrentHashMap<>();
+    private final AtomicReference<@Nullable Attempt> connecting = new AtomicReference<>();
+    private final AtomicReference<@Nullable String> planningMode = new AtomicReference<>();
     private final AtomicReference<@Nullable Client> client = new AtomicReference<>();
 
-    SourceCatalog(String name, Map<String, String> given, Map<String, String> fileIo, StoreFileIO io) {
+    /** @param onNewDemands runs when the catalog has changed what it asks of its clients, so that all tables must be read again */
+    SourceCatalog(
+            String name,
+            Map<String, String> given,
+            Map<String, String> fileIo,
+            StoreFileIO io,
+            Scheduler scheduler,
+            Runnable onNewDemands) {
+        this.scheduler = scheduler;
+        this.onNewDemands = onNewDemands;
         this.name = given.getOrDefault("name", name);
         this.io = io;
         // Iceberg's rule is for the names of new tables. It would call a table with a hyphen absent, without asking
@@ -75,21 +95,25 @@ final class SourceCatalog implements AutoCloseable {
         properties.putAll(fileIo);
     }
 
-    /** The same object as last time if the catalog shows that nothing has changed. */
-    TableMetadata load(SourceName source) {
+    /** Empty if the source has the version that the load knows. */
+    Optional<TableMetadata> load(SourceName source, MetadataLoad load) {
+        return load.run(() -> read(source, load));
+    }
+
+    private TableMetadata read(SourceName source, MetadataLoad load) {
         TableIdentifier table = identifierOf(source);
         if (isOfType(properties, CatalogUtil.ICEBERG_CATALOG_TYPE_HIVE, CatalogUtil.ICEBERG_CATALOG_HIVE)
                 // Iceberg's client takes the choice of a catalog only from Hadoop's own files.
                 && (!HiveMetastore.hasOwnClient() || HiveMetastore.catalogIn(properties) != null)) {
-            TableMetadata metadata = new HiveMetastore(properties, io).load(table, lastFromHive.get(table));
-            lastFromHive.put(table, metadata);
-            return metadata;
+            return TableMetadataParser.read(load.open(io, new HiveMetastore(properties).metadataFileOf(table)));
         }
         if (isOfType(properties, CatalogUtil.ICEBERG_CATALOG_TYPE_HADOOP, CatalogUtil.ICEBERG_CATALOG_HADOOP)) {
             // Iceberg's client for these needs all of Hadoop, and its file systems would bypass the allowed places.
-            return io.currentOfHadoopTable(
-                    Locations.asFolder(properties.getOrDefault(CatalogProperties.WAREHOUSE_LOCATION, ""))
-                            + String.join("/", source.levels()));
+            return TableMetadataParser.read(load.open(
+                    io,
+                    io.currentOfHadoopTable(
+                            Locations.asFolder(properties.getOrDefault(CatalogProperties.WAREHOUSE_LOCATION, ""))
+                                    + String.join("/", source.levels()))));
         }
         boolean glue = isOfType(properties, CatalogUtil.ICEBERG_CATALOG_TYPE_GLUE, CatalogUtil.ICEBERG_CATALOG_GLUE);
         if (glue && table.namespace().length() > 1) {
@@ -112,22 +136,11 @@ final class SourceCatalog implements AutoCloseable {
         }
     }
 
-    private TableMetadata load(Client connected, TableIdentifier table) {
-        if (connected.loaded.remove(table) instanceof TableOperations known) {
-            TableMetadata refreshed = known.refresh();
-            connected.loaded.put(table, known);
-            return refreshed;
-        }
-        TableOperations operations =
-                connected.catalog.loadTable(table) instanceof HasTableOperations loaded ? loaded.operations() : null;
-        if (operations == null) {
+    private static TableMetadata load(Client connected, TableIdentifier table) {
+        if (!(connected.catalog.loadTable(table) instanceof HasTableOperations loaded)) {
             throw ErrorCode.INVALID.error("Cannot follow " + table + ": it is not a table of data");
         }
-        // Only a load tells a REST catalog which version the client has, so that it need not send that again.
-        if (!isRest(properties)) {
-            connected.loaded.put(table, operations);
-        }
-        return operations.current();
+        return loaded.operations().current();
     }
 
     Semaphore repeatedLoads() {
@@ -196,11 +209,43 @@ final class SourceCatalog implements AutoCloseable {
         }
     }
 
+    /** All loads share one attempt, unless that has been silent for so long that its request may be lost. */
     private Client connect() {
-        if (client.get() instanceof Client connected) {
-            return connected;
+        while (true) {
+            if (client.get() instanceof Client connected) {
+                return connected;
+            }
+            Attempt own = new Attempt(new CompletableFuture<>(), scheduler.nanoTime());
+            Attempt shared = Objects.requireNonNull(connecting.updateAndGet(other -> other != null
+                            && !other.outcome.isDone()
+                            && patienceWith(other).isPositive()
+                    ? other
+                    : own));
+            if (shared.equals(own)) {
+                try {
+                    own.outcome.complete(install(isRest(properties) ? rest() : byClassName()));
+                } catch (RuntimeException | Error e) {
+                    own.outcome.completeExceptionally(e);
+                }
+                connecting.compareAndSet(own, null);
+            }
+            if (scheduler.awaitDone(shared.outcome, patienceWith(shared))) {
+                return scheduler.await(shared.outcome);
+            }
         }
-        Client made = isRest(properties) ? rest() : byClassName();
+    }
+
+    private Duration patienceWith(Attempt attempt) {
+        return Collections.max(List.of(Duration.ZERO, SHARED_ATTEMPT.minus(scheduler.since(attempt.startNanos))));
+    }
+
+    private Client install(Client made) {
+        if (made.closer instanceof RESTSessionCatalog rest) {
+            String mode = ReadRestrictions.planningModeIn(rest.properties());
+            if (planningMode.getAndSet(mode) instanceof String before && !before.equals(mode)) {
+                onNewDemands.run();
+            }
+        }
         if (client.compareAndExchange(null, made) instanceof Client earlier) {
             close(made);
             return earlier;
@@ -217,11 +262,11 @@ final class SourceCatalog implements AutoCloseable {
     static RESTSessionCatalog restClient(
             String name, Map<String, String> properties, Function<Map<String, String>, FileIO> fileIo) {
         RESTSessionCatalog catalog = new RESTSessionCatalog(
-                config -> HTTPClient.builder(config)
+                config -> new ConditionalClient(HTTPClient.builder(config)
                         .uri(config.get(CatalogProperties.URI))
                         .withHeaders(RESTUtil.configHeaders(config))
                         .withObjectMapper(new ReadRestrictions(config).mapper())
-                        .build(),
+                        .build()),
                 (_, config) -> fileIo.apply(config));
         try {
             Map<String, String> own = new HashMap<>(properties);

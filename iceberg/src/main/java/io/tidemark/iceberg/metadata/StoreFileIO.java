@@ -29,6 +29,9 @@ public final class StoreFileIO implements FileIO {
 
     private static final Pattern OF_A_CATALOG = Pattern.compile("/metadata/[0-9]+-[^/]*\\.metadata\\.json(\\.gz)?$");
 
+    /** A file that is there. */
+    public record Found(String path, ObjectInfo info) {}
+
     private final transient ObjectStore store;
     private final transient UnaryOperator<String> guard;
     private final transient BiConsumer<String, byte[]> watcher;
@@ -53,6 +56,10 @@ public final class StoreFileIO implements FileIO {
         return guard.apply(path);
     }
 
+    public Optional<ObjectInfo> stat(String path) {
+        return store.stat(locate(path));
+    }
+
     public byte[] read(String path, long offset, long length) {
         return store.read(new Slice(locate(path), offset, length));
     }
@@ -66,13 +73,14 @@ public final class StoreFileIO implements FileIO {
             return TableMetadataParser.read(this, path);
         }
         String folder = metadataFolder(path);
-        TableMetadata hinted = newest(
+        Found newest = newest(
                 folder,
                 hinted(folder)
                         .orElseThrow(
                                 () -> ErrorCode.INVALID.error(
                                         "Cannot tell the current snapshot of " + path
                                                 + ": it has no metadata/version-hint.text. Give the .metadata.json file that its catalog names.")));
+        TableMetadata hinted = TableMetadataParser.read(this, newest.path);
         requireNoLaterCatalog(path, hinted);
         return hinted;
     }
@@ -97,7 +105,7 @@ public final class StoreFileIO implements FileIO {
     }
 
     /** Each commit to such a table takes the hint away for a moment, and its writer may die then. */
-    public TableMetadata currentOfHadoopTable(String path) {
+    public Found currentOfHadoopTable(String path) {
         String folder = metadataFolder(path);
         return newest(
                 folder,
@@ -133,22 +141,21 @@ public final class StoreFileIO implements FileIO {
     }
 
     /** The hint is written after the commit, and may lag. */
-    private TableMetadata newest(String folder, int atLeast) {
+    private Found newest(String folder, int atLeast) {
         int version = atLeast;
         while (numbered(folder, version + 1).isPresent()) {
             version++;
         }
-        return TableMetadataParser.read(
-                this,
-                numbered(folder, version)
-                        .orElseThrow(() -> ErrorCode.INVALID.error(
-                                "Cannot find the metadata file that " + folder + "version-hint.text names")));
+        return numbered(folder, version)
+                .orElseThrow(() -> ErrorCode.INVALID.error(
+                        "Cannot find the metadata file that " + folder + "version-hint.text names"));
     }
 
-    private Optional<String> numbered(String folder, int version) {
+    private Optional<Found> numbered(String folder, int version) {
         return Stream.of(".metadata.json", ".gz.metadata.json")
                 .map(ending -> folder + "v" + version + ending)
-                .filter(path -> store.stat(locate(path)).isPresent())
+                .map(path -> stat(path).map(info -> new Found(path, info)))
+                .flatMap(Optional::stream)
                 .findFirst();
     }
 

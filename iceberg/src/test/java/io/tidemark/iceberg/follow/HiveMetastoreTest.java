@@ -18,7 +18,7 @@ class HiveMetastoreTest {
     void theChosenCatalogIsTheRequestsFourthField() throws TException {
         ByteArrayOutputStream sent = new ByteArrayOutputStream();
         TBinaryProtocol wire = new TBinaryProtocol(new TIOStreamTransport(InputStream.nullInputStream(), sent));
-        HiveMetastore metastore = new HiveMetastore(Map.of("hadoop.metastore.catalog.default", "prod"), null);
+        HiveMetastore metastore = new HiveMetastore(Map.of("hadoop.metastore.catalog.default", "prod"));
 
         assertThatThrownBy(() -> metastore.ask(wire, TableIdentifier.of("db", "t")))
                 .isInstanceOf(TException.class);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
@@ -16,6 +17,9 @@ import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.rpc.Message;
+import io.tidemark.engine.source.SourceHead;
+import io.tidemark.engine.source.SourceReader;
+import io.tidemark.engine.source.Sources;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.source.ModelSource;
@@ -34,6 +38,7 @@ import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -44,6 +49,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -56,6 +62,7 @@ class IdleTablesTest {
     private static final Duration CYCLE = Duration.ofSeconds(30);
     private static final Duration LONGEST_LAG = Duration.ofSeconds(35);
     private static final int TABLES = 40;
+    private static final int BUSY_TABLES = 200;
 
     private final World world = new World(1, null);
     private final Faults faults = new Faults(world);
@@ -76,6 +83,8 @@ class IdleTablesTest {
     private final Map<String, SimulatedProcess> processes = new TreeMap<>();
     private final List<String> ids = new ArrayList<>();
     private Settings settings = Settings.DEFAULT.with(Map.of("open_tables", "1"));
+    private Consumer<SourceName> catalog = _ -> {};
+    private int looksAtTheSound;
     private int pings;
     private boolean storeIsAway;
 
@@ -219,6 +228,70 @@ class IdleTablesTest {
     }
 
     @Test
+    void sourcesThatAreGoneCostTheOthersNoLook() {
+        tell(() -> {
+            followAndRest();
+            SourceName sound = sourceOf(TABLES / 2);
+            catalog = name -> {
+                if (!name.equals(sound)) {
+                    throw ErrorCode.NOT_FOUND.error("Dropped");
+                }
+                looksAtTheSound++;
+            };
+
+            assertThat(growthInFourCycles(() -> looksAtTheSound)).isEqualTo(4);
+        });
+    }
+
+    @Test
+    void busyTablesHaveNoThreadsOfTheirOwnWhileTheirCatalogIsSilent() {
+        settings = Settings.DEFAULT.with(Map.of("open_tables", "1000"));
+        tell(() -> {
+            kill("b");
+            followBusy(BUSY_TABLES);
+            source.blind(process("a"), CYCLE.multipliedBy(2));
+            int most = 0;
+            for (int second = 0; second < 2 * CYCLE.toSeconds(); second++) {
+                user.sleep(Duration.ofSeconds(1));
+                most = Math.max(most, threads());
+            }
+            assertThat(most).isLessThan(BUSY_TABLES);
+
+            writer.appendForNow();
+            user.sleep(CYCLE);
+            assertThat(states()).allMatch(state -> state.files().live().files() == 4);
+        });
+    }
+
+    @Test
+    void aCatalogThatThrottlesIsAskedLessAndEveryTableGoesOn() {
+        settings = Settings.DEFAULT.with(Map.of("open_tables", "1000"));
+        tell(() -> {
+            followBusy(TABLES);
+            int[] requests = new int[2];
+            long[] second = new long[1];
+            catalog = _ -> {
+                long now = user.nowMillis() / 1000;
+                requests[0] = now == second[0] ? requests[0] + 1 : 1;
+                second[0] = now;
+                if (requests[0] > TABLES / 2) {
+                    requests[1]++;
+                    throw ErrorCode.UNAVAILABLE.error("Slow down");
+                }
+            };
+            long before = source.looks();
+            for (int commit = 0; commit < 6; commit++) {
+                writer.appendForNow();
+                user.sleep(Duration.ofSeconds(10));
+            }
+            assertThat(requests[1]).isLessThan((int) (source.looks() - before) / 5);
+
+            user.sleep(CYCLE);
+            assertThat(states()).allMatch(state -> state.files().live().files() == 9);
+        });
+    }
+
+    @Test
     void aTableThatNeverGotItsNameFollowsNothingAndIsClosed() {
         settings = Settings.DEFAULT;
         tell(() -> {
@@ -252,6 +325,19 @@ class IdleTablesTest {
         assertThat(states()).allMatch(state -> state.leader().resting());
     }
 
+    private void followBusy(int tables) {
+        follow(tables);
+        for (int commit = 0; commit < 2; commit++) {
+            writer.appendForNow();
+            user.sleep(CYCLE);
+        }
+        assertThat(states()).noneMatch(state -> state.leader().asleep());
+    }
+
+    private static SourceName sourceOf(int table) {
+        return new SourceName(ModelSource.NAME.catalog(), "db.t" + table);
+    }
+
     private void followOneUntil(BooleanSupplier condition) {
         follow(1);
         long startNanos = user.nanoTime();
@@ -276,7 +362,7 @@ class IdleTablesTest {
                 .createTable(
                         vacancy,
                         new TableHeader(ids.getLast(), name, PLAIN, Retention.DEFAULT, false),
-                        List.of(new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID)));
+                        List.of(new FollowCommand.BeginFollowing(sourceOf(ids.size() - 1), ModelSource.UUID)));
     }
 
     private int rowsOfTheFirst() {
@@ -345,7 +431,23 @@ class IdleTablesTest {
                         transport,
                         new CompositeMeterRegistry(),
                         settings)
-                .following(new ModelSources(source, process, world.dice()));
+                .following(sourcesOf(process));
+    }
+
+    private Sources sourcesOf(SimulatedProcess process) {
+        ModelSources model = new ModelSources(source, process, world.dice());
+        return new Sources() {
+            @Override
+            public SourceHead look(SourceName name) {
+                catalog.accept(name);
+                return model.look(name);
+            }
+
+            @Override
+            public SourceReader reader(String layout, ObjectStore from, Scheduler threads, ReadCache cache) {
+                return model.reader(layout, from, threads, cache);
+            }
+        };
     }
 
     private Server server(String url) {

@@ -8,6 +8,7 @@ import io.tidemark.engine.cluster.panel.PanelService;
 import io.tidemark.engine.dispatch.TaskBoard;
 import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.engine.isolation.WritesInFlight;
+import io.tidemark.engine.job.RoundQueues;
 import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.rpc.ServerDirectory;
 import io.tidemark.format.tail.KeptHashes;
@@ -30,6 +31,7 @@ record Host(
         WritesInFlight writes,
         TaskBoard board,
         Lifetime lifetime,
+        RoundQueues rounds,
         Candidacy candidacy,
         Placement placement,
         LiveNameSync liveNames,

@@ -21,6 +21,7 @@ import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.command.WithdrawCommit;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
+import io.tidemark.engine.job.RoundQueues;
 import io.tidemark.engine.lookup.ReadWorkers;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
@@ -107,6 +108,7 @@ final class HostedTable implements TableSource {
     HostedTable started() {
         if (started.compareAndSet(false, true)) {
             host.lifetime()
+                    .timedBy(host.rounds().of(RoundQueues.Kind.CHORE))
                     .repeatWhile(
                             () -> !released && !dropped(),
                             "Warming table " + id,

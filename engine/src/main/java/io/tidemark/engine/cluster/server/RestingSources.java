@@ -1,6 +1,8 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.engine.Lifetime;
+import io.tidemark.engine.job.RoundQueues;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.timeline.log.WakeSchedule;
 import io.tidemark.timeline.state.SourceName;
@@ -57,7 +59,7 @@ final class RestingSources {
         this.startNanos = scheduler.nanoTime();
         this.sweptMillis = startMillis;
         this.listedMillis = startMillis;
-        this.unread = requests(this::readName);
+        this.unread = requests(host.rounds().of(RoundQueues.Kind.CHORE), this::readName);
     }
 
     /** Returns the entries. Those that are new make up for a turn that has passed since the listing before. */
@@ -108,13 +110,15 @@ final class RestingSources {
 
     private BackedOffRequests<Watch> lineOf(Watch watch) {
         return watch.source instanceof SourceName source
-                ? byCatalog.computeIfAbsent(source.catalog(), _ -> requests(this::look))
+                ? byCatalog.computeIfAbsent(
+                        source.catalog(), _ -> requests(host.rounds().of(source), this::look))
                 : unread;
     }
 
     /** A table that is awake reports what is wrong with its source, and mends its entry when it next rests. */
-    private BackedOffRequests<Watch> requests(Consumer<Watch> errand) {
-        return new BackedOffRequests<>(scheduler, errand, watch -> wake.accept(watch.entry));
+    private BackedOffRequests<Watch> requests(Lifetime.Timer queue, Consumer<Watch> errand) {
+        return new BackedOffRequests<>(
+                scheduler, host.lifetime().timedBy(queue), errand, watch -> wake.accept(watch.entry));
     }
 
     private void readName(Watch watch) {
@@ -123,8 +127,7 @@ final class RestingSources {
     }
 
     private void look(Watch watch) {
-        String mark =
-                host.node().sources().look(Objects.requireNonNull(watch.source)).mark();
+        String mark = host.node().sources().mark(Objects.requireNonNull(watch.source));
         if (!mark.equals(watch.entry.sourceMark())) {
             wake.accept(watch.entry);
         }

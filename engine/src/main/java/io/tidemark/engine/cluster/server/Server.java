@@ -24,6 +24,7 @@ import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.engine.isolation.StoreQueues;
 import io.tidemark.engine.isolation.Writers;
 import io.tidemark.engine.isolation.WritesInFlight;
+import io.tidemark.engine.job.RoundQueues;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.engine.rpc.Machines;
@@ -103,6 +104,7 @@ public final class Server implements AutoCloseable {
                 writes,
                 board,
                 new Lifetime(node.scheduler()),
+                new RoundQueues(node.scheduler()),
                 new Candidacy(),
                 new Placement(url, membership),
                 new LiveNameSync(node, migrations, membership),

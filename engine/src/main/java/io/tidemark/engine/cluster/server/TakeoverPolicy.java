@@ -416,6 +416,7 @@ final class TakeoverPolicy {
                 sequencer,
                 host.board(),
                 new Lifetime(scheduler, sequencer.ended()),
+                host.rounds(),
                 newDeletes::readBack,
                 () -> host.migrations().timeUnits(host.node()));
         migrate(term);
