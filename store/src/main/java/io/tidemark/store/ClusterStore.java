@@ -53,6 +53,7 @@ public final class ClusterStore implements ObjectStore {
 
     private final StoreConfig config;
     private final Scheduler scheduler;
+    private final SideBySide sideBySide;
     private final Retirements retirements;
     private final Tenancies tenancies;
     private final List<WatchedStore> members;
@@ -75,6 +76,7 @@ public final class ClusterStore implements ObjectStore {
     ClusterStore(StoreConfig config, Function<URI, ObjectStore> stores, Consumer<URI> checkClaim, Scheduler scheduler) {
         this.config = config;
         this.scheduler = scheduler;
+        sideBySide = new SideBySide(scheduler);
         tenancies = new Tenancies(config, stores, checkClaim, scheduler);
         members = config.addresses().stream()
                 .map(address -> new WatchedStore(
@@ -300,8 +302,10 @@ public final class ClusterStore implements ObjectStore {
         if (!folder.isEmpty() && !folder.startsWith(TABLES)) {
             return listing.apply(holder(folder));
         }
-        return allUsed(holdersBelow(folder)).stream()
-                .flatMap(store -> listing.apply(store).stream().filter(info -> isOfTheCluster(store, info)))
+        return sideBySide
+                .map(allUsed(holdersBelow(folder)), store -> ofTheCluster(store, listing.apply(store)))
+                .stream()
+                .flatMap(List::stream)
                 .sorted(Comparator.comparing(ObjectInfo::location))
                 .limit(limit)
                 .toList();
@@ -321,28 +325,37 @@ public final class ClusterStore implements ObjectStore {
                         .skip(1)
                         .map(line -> URLDecoder.decode(line, StandardCharsets.UTF_8))
                         .toList();
-        List<ObjectInfo> found = new ArrayList<>();
-        List<String> next = new ArrayList<>();
-        for (int i = 0; i < holders.size(); i++) {
-            WatchedStore store = holders.get(i);
-            ListPage page = used.contains(store) && !places.get(i).equals(LISTED)
-                    ? store.page(folder, places.get(i), Math.max(1, limit / used.size()))
+        List<ListPage> pages = sideBySide.map(holders, store -> {
+            String place = places.get(holders.indexOf(store));
+            ListPage page = used.contains(store) && !place.equals(LISTED)
+                    ? store.page(folder, place, Math.max(1, limit / used.size()))
                     : new ListPage(List.of(), null);
-            page.objects().stream().filter(info -> isOfTheCluster(store, info)).forEach(found::add);
-            next.add(Objects.requireNonNullElse(page.next(), LISTED));
-        }
-        found.sort(Comparator.comparing(ObjectInfo::location));
+            return new ListPage(ofTheCluster(store, page.objects()), page.next(), page.reached());
+        });
+        List<String> next = pages.stream()
+                .map(page -> Objects.requireNonNullElse(page.next(), LISTED))
+                .toList();
         return new ListPage(
-                found,
+                pages.stream()
+                        .flatMap(page -> page.objects().stream())
+                        .sorted(Comparator.comparing(ObjectInfo::location))
+                        .toList(),
                 next.stream().allMatch(LISTED::equals)
                         ? null
                         : next.stream()
                                 .map(place -> URLEncoder.encode(place, StandardCharsets.UTF_8))
-                                .collect(Collectors.joining("\n", "stores\n", "")));
+                                .collect(Collectors.joining("\n", "stores\n", "")),
+                pages.stream()
+                        .filter(page -> page.next() != null)
+                        .map(ListPage::reached)
+                        .min(Comparator.naturalOrder())
+                        .orElse(""));
     }
 
-    private boolean isOfTheCluster(WatchedStore store, ObjectInfo info) {
-        return store.equals(main) || !info.location().startsWith(LayoutDescriptor.FOLDER);
+    private List<ObjectInfo> ofTheCluster(WatchedStore store, List<ObjectInfo> listed) {
+        return listed.stream()
+                .filter(info -> store.equals(main) || !info.location().startsWith(LayoutDescriptor.FOLDER))
+                .toList();
     }
 
     @Override
@@ -381,10 +394,11 @@ public final class ClusterStore implements ObjectStore {
 
     @Override
     public List<OldVersion> eraseOldVersions(String folder, long deletedByMillis, Predicate<String> spared) {
-        return (folder.startsWith(TABLES) ? allUsed(holdingTables) : List.of(holder(folder)))
-                .stream()
-                        .flatMap(store -> store.eraseOldVersions(folder, deletedByMillis, spared).stream())
-                        .toList();
+        List<? extends ObjectStore> holders =
+                folder.startsWith(TABLES) ? allUsed(holdingTables) : List.of(holder(folder));
+        return sideBySide.map(holders, store -> store.eraseOldVersions(folder, deletedByMillis, spared)).stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     @Override
@@ -395,8 +409,10 @@ public final class ClusterStore implements ObjectStore {
                 byStore.computeIfAbsent(store, unused -> new ArrayList<>()).add(folder);
             }
         }
-        return byStore.entrySet().stream()
-                .flatMap(own -> own.getKey().discardUnfinished(own.getValue(), doomed).stream())
+        return sideBySide
+                .map(List.copyOf(byStore.entrySet()), own -> own.getKey().discardUnfinished(own.getValue(), doomed))
+                .stream()
+                .flatMap(List::stream)
                 .toList();
     }
 

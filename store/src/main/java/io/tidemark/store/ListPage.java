@@ -11,11 +11,19 @@ import org.jspecify.annotations.Nullable;
  * page's length says nothing of the folder's end.
  *
  * @param next where the store says that it goes on, or null at its end
+ * @param reached later pages have only later names. Where several stores share the folder, this one may have such names too.
  */
-public record ListPage(List<ObjectInfo> objects, @Nullable String next) {
+public record ListPage(List<ObjectInfo> objects, @Nullable String next, String reached) {
     public static final String START = "";
 
     private static final String AFTER = "after ";
+
+    public ListPage(List<ObjectInfo> objects, @Nullable String next) {
+        this(
+                objects,
+                next,
+                objects.isEmpty() ? "" : objects.get(objects.size() - 1).location());
+    }
 
     /**
      * A place to begin at, which the store has not given. A bucket may then pass over names or end early, so such a page counts only
@@ -50,6 +58,11 @@ public record ListPage(List<ObjectInfo> objects, @Nullable String next) {
                         page -> page.next == null ? null : store.page(folder, page.next, length))
                 .map(ListPage::locations)
                 .filter(locations -> !locations.isEmpty());
+    }
+
+    /** For a first page, and a folder below the one that was listed. */
+    public boolean hasAllOf(String folder) {
+        return next == null || (reached.compareTo(folder) > 0 && !reached.startsWith(folder));
     }
 
     public List<String> locations() {

@@ -166,13 +166,13 @@ public interface ObjectStore extends AutoCloseable {
 
     /**
      * Where deleting only hides an object, as in a versioned bucket, erases those below a folder that were deleted by a
-     * time. Returns the hidden ones that are left, other than those that are {@code spared}.
+     * time. Returns the hidden ones that are left, other than those that are {@code spared}. Several threads may ask that at once.
      */
     default List<OldVersion> eraseOldVersions(String folder, long deletedByMillis, Predicate<String> spared) {
         return List.of();
     }
 
-    /** Discards some of the unfinished writes below these folders, which fails their writers. Returns the others. */
+    /** Discards some of the unfinished writes below these folders, which fails their writers. Returns the others. Several threads may ask {@code doomed} at once. */
     default List<Unfinished> discardUnfinished(List<String> folders, Predicate<Unfinished> doomed) {
         return List.of();
     }

@@ -41,6 +41,29 @@ class ClusterStoreTest extends StoreContract {
     }
 
     @Test
+    void aFirstPageClaimsAFolderOnlyIfEveryStoreHasListedBeyondIt() {
+        List<String> folders = List.of("tables/t/ages/", "tables/t/plans/", "tables/t/work/");
+        try (ClusterStore stores = Stores.open(config)) {
+            for (int i = 0; i < 36; i++) {
+                stores.put(folders.get(i % 3) + i, new byte[1]);
+            }
+            for (int limit = 1; limit <= 120; limit++) {
+                ListPage page = stores.page("tables/t/", ListPage.START, limit);
+                for (String folder : folders.stream().filter(page::hasAllOf).toList()) {
+                    assertThat(page.locations())
+                            .filteredOn(name -> name.startsWith(folder))
+                            .hasSize(12);
+                }
+            }
+            ListPage part = stores.page("tables/t/", ListPage.START, 30);
+            assertThat(folders)
+                    .filteredOn(part::hasAllOf)
+                    .contains("tables/t/ages/")
+                    .doesNotContain("tables/t/work/");
+        }
+    }
+
+    @Test
     void onlyOtherMachinesThanThoseOfTheLogAndTheUploadsAreApartFromIngest() {
         URI data = URI.create("s3://data/t?endpoint=http://a.invalid:9000");
         URI besideData = URI.create("s3://other/t?endpoint=http://a.invalid:9001");

@@ -61,6 +61,9 @@ public final class Cleanup {
     private final Consumer<PartKeys> giveTwoCopies;
     private volatile long oldestOpenUpload = Long.MAX_VALUE;
 
+    /** Of the folders that erasure reads, those in which the last round found nothing. */
+    private volatile List<String> emptyFolders = List.of();
+
     /** @param giveTwoCopies returns once a key set no longer depends on its data file, or cannot be saved */
     public Cleanup(Term term, IndexJobs indexes, Consumer<PartKeys> giveTwoCopies) {
         this.giveTwoCopies = giveTwoCopies;
@@ -152,10 +155,15 @@ public final class Cleanup {
         repack(Effort.REQUESTED);
         NodeContext node = term.node();
         TableState state = term.confirmedState();
-        node.store().delete(StaleManifests.find(node, state, term::confirmedState));
-        node.store().delete(MapNames.strays(node.store(), state));
+        List<String> empty = effort == Effort.PURGE ? List.of() : emptyFolders;
+        if (!empty.contains(state.paths().maps())) {
+            node.store().delete(MapNames.strays(node.store(), state));
+        }
         ReleasedFiles released = new ReleasedFiles(node, state.paths());
-        if (released.mayHaveHadPathValues(state)) {
+        if (empty.contains(state.paths().released())
+                ? ReleasedFiles.hasPathValues(state)
+                : released.mayHaveHadPathValues(state)) {
+            node.store().delete(StaleManifests.find(node, state, term::confirmedState));
             released.addMissingWitnesses();
             List<String> lists = new ArrayList<>(released.lists());
             Collections.shuffle(lists, term.scheduler().random());
@@ -258,6 +266,7 @@ public final class Cleanup {
                     .attempt("Deleting maps", () -> MapNames.delete(term.node().store(), state, expiring));
             int list = new ReleasedFiles(term.node(), state.paths()).add(state, expiring, term.state());
             listings.expect(state, expiring);
+            emptyFolders = List.of();
             term.scheduler()
                     .await(term.sequencer()
                             .submit(
@@ -290,7 +299,8 @@ public final class Cleanup {
 
     /** Returns the clients' files that may be garbage. */
     private List<String> voidAbandoned(Retention retention, Effort effort) {
-        List<String> incoming = listings.of(term.state(), term.state().paths().incoming(), effort);
+        List<String> incoming =
+                listings.of(term.state(), RootListing.NONE, term.state().paths().incoming(), effort);
         List<String> abandoned = AbandonedFiles.among(
                 incoming, ages.all().clientFiles(), term.state().ledger(), retention);
         for (List<String> files : Groups.ofSize(abandoned, FILES_PER_RECORD)) {
@@ -300,10 +310,10 @@ public final class Cleanup {
     }
 
     /** An upload store that is away must not keep the other stores' garbage. Whoever asked for a round hears of it. */
-    private void listUploads(TableState state, Effort effort, Consumer<List<String>> stretches) {
+    private void listUploads(TableState state, RootListing root, Effort effort, Consumer<List<String>> stretches) {
         LongSummaryStatistics open = new LongSummaryStatistics();
         try {
-            listings.forEachStretch(state, state.paths().uploads(), effort, uploads -> {
+            listings.forEachStretch(state, root, state.paths().uploads(), effort, uploads -> {
                 uploads.stream()
                         .flatMap(location -> state.paths().uploadOf(location).stream())
                         .filter(state.ledger()::canStillCommit)
@@ -324,12 +334,17 @@ public final class Cleanup {
         List<String> doomed = new PackedTexts();
         Consumer<List<String>> judge =
                 stretch -> stretch.stream().filter(garbageAmong(state, stretch)).forEach(doomed::add);
-        listUploads(state, effort, judge);
-        listings.forEachStretch(state, state.paths().work(), effort, judge);
-        List<String> plans = listings.of(state, state.paths().plans(), effort);
-        List<String> iceberg = listings.of(state, state.paths().iceberg(), effort);
+        RootListing root = listings.ofRoot(state, effort);
+        emptyFolders = Stream.of(state.paths().maps(), state.paths().released())
+                .filter(root::showsEmpty)
+                .toList();
+        listUploads(state, root, effort, judge);
+        listings.forEachStretch(state, root, state.paths().work(), effort, judge);
+        List<String> plans = listings.of(state, root, state.paths().plans(), effort);
+        List<String> iceberg = listings.of(state, root, state.paths().iceberg(), effort);
         if (state.following() != null) {
-            listings.forEachStretchBefore(state.paths().names(), state.paths().claimOf(state.horizon()), judge);
+            listings.forEachStretchBefore(
+                    root, state.paths().names(), state.paths().claimOf(state.horizon()), judge);
         }
         List<String> listed =
                 Stream.of(plans, iceberg, incoming).flatMap(List::stream).toList();

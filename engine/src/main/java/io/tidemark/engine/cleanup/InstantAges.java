@@ -9,7 +9,6 @@ import io.tidemark.engine.ages.Sightings;
 import io.tidemark.engine.job.RoundQueues;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.part.TablePaths;
-import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.TableState;
@@ -145,8 +144,9 @@ public final class InstantAges {
     }
 
     private List<String> readNotes() {
-        List<String> notes = store.list(term.state().paths().ages(), Integer.MAX_VALUE).stream()
-                .map(ObjectInfo::location)
+        List<String> notes = Stretches.of(
+                        store, term.state().paths().ages(), term.scheduler().heap())
+                .flatMap(List::stream)
                 .toList();
         // A second reading would bring back the names that have been forgotten since.
         notes.stream().filter(note -> !takenIn.contains(note)).forEach(this::takeIn);

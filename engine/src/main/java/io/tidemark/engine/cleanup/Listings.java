@@ -9,6 +9,7 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.store.ListPage;
 import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
@@ -55,14 +56,32 @@ final class Listings {
     }
 
     /** As {@link #forEachStretch}, for a folder whose objects are judged together. */
-    List<String> of(TableState state, String folder, Effort effort) {
+    List<String> of(TableState state, RootListing root, String folder, Effort effort) {
         List<String> all = new ArrayList<>();
-        forEachStretch(state, folder, effort, all::addAll);
+        forEachStretch(state, root, folder, effort, all::addAll);
         return all;
     }
 
+    /** A purge needs listings that a store with the wrong disk cannot pass. A folder store would read all names to give the first. */
+    RootListing ofRoot(TableState state, Effort effort) {
+        ObjectStore store = term.node().store();
+        return effort == Effort.PURGE || (store.distance().near() && isHuge(state))
+                ? RootListing.NONE
+                : RootListing.of(store, state.paths(), longFrom());
+    }
+
+    private int longFrom() {
+        return Math.toIntExact(Math.ceilDiv(term.settings().taskRows(), TASK_ROWS_PER_OBJECT) + 1);
+    }
+
     /** For a folder whose old objects come first. */
-    void forEachStretchBefore(String folder, String end, Consumer<List<String>> stretches) {
+    void forEachStretchBefore(RootListing root, String folder, String end, Consumer<List<String>> stretches) {
+        if (root.hasAllOf(folder)) {
+            stretches.accept(root.objectsIn(folder).stream()
+                    .filter(location -> location.compareTo(end) < 0)
+                    .toList());
+            return;
+        }
         List<String> page = List.of(folder);
         do {
             page = term.node().store().listAfter(folder, page.getLast(), OBJECTS_PER_REQUEST).stream()
@@ -74,19 +93,25 @@ final class Listings {
     }
 
     /** Gives at least those objects that the state does not name, or in a huge folder some of them. Throws {@code unavailable} if a store of the folder is away. */
-    void forEachStretch(TableState state, String folder, Effort effort, Consumer<List<String>> stretches) {
+    void forEachStretch(
+            TableState state, RootListing root, String folder, Effort effort, Consumer<List<String>> stretches) {
         if (isHuge(state)
                 && List.of(state.paths().work(), state.paths().uploads()).contains(folder)) {
             ofHuge(state, folder, effort, stretches);
+            return;
+        }
+        if (root.hasAllOf(folder)) {
+            lastLengths.remove(folder);
+            stretches.accept(root.objectsIn(folder));
             return;
         }
         if (term.board().slots() == 0 || state.header().level() < ListUnnamed.PAGES_LEVEL) {
             Stretches.of(term.node().store(), folder, term.scheduler().heap()).forEach(stretches);
             return;
         }
-        long longFrom = Math.ceilDiv(term.settings().taskRows(), TASK_ROWS_PER_OBJECT) + 1;
+        int longFrom = longFrom();
         if (lastLengths.getOrDefault(folder, 0) < longFrom) {
-            List<ObjectInfo> first = term.node().store().list(folder, Math.toIntExact(longFrom));
+            List<ObjectInfo> first = term.node().store().list(folder, longFrom);
             lastLengths.put(folder, first.size());
             if (first.size() < longFrom) {
                 stretches.accept(first.stream().map(ObjectInfo::location).toList());

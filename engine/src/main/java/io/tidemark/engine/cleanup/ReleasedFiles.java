@@ -28,10 +28,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -224,8 +226,21 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
 
     /** Holds for a list that is gone, if its copies are the way back. */
     Predicate<String> awaited(TableState state) {
-        return awaited(
-                state, Stream.concat(lists().stream(), witnesses().stream()).toList());
+        // Most callers never ask about a list, and looking takes a listing of each store.
+        AtomicReference<@Nullable Predicate<String>> known = new AtomicReference<>();
+        return list -> {
+            if (!list.startsWith(paths.released())) {
+                return false;
+            }
+            Predicate<String> awaited = Objects.requireNonNullElseGet(
+                    known.get(),
+                    () -> awaited(
+                            state,
+                            Stream.concat(lists().stream(), witnesses().stream())
+                                    .toList()));
+            known.set(awaited);
+            return awaited.test(list);
+        };
     }
 
     /**
@@ -337,14 +352,17 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
                 .toList();
     }
 
-    /** A path has values also where its file has those columns too, as in every partitioned Iceberg table. */
     boolean mayHaveHadPathValues(TableState state) {
+        return hasPathValues(state) || !node.store().list(paths.released(), 1).isEmpty();
+    }
+
+    /** A path has values also where its file has those columns too, as in every partitioned Iceberg table. */
+    static boolean hasPathValues(TableState state) {
         return !PathColumns.of(state.header().properties()).isEmpty()
                 || state.files()
                         .matching(FileQuery.with(FileTrait.WITH_SIGN_IN_PATH)
                                 .and(FileQuery.with(FileTrait.OUTSIDE_STORE)))
-                        .anyMatch(file -> hasValues(file.source().location()))
-                || !node.store().list(paths.released(), 1).isEmpty();
+                        .anyMatch(file -> hasValues(file.source().location()));
     }
 
     /** Whether a list is all that is left of the values in some path. */

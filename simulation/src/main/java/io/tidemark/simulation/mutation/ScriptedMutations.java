@@ -81,6 +81,12 @@ final class ScriptedMutations {
                             new Edit("Tenancy", "requireRightToBid(owner.get());", ""))
                     .shownBy("TenancyTest#aCopyTakesNo*"),
             new Mutation(
+                            "owner-at-first-use",
+                            "A worker changes a store only if its record names the worker's main store",
+                            "Take any owner for that",
+                            new Edit("Tenancy", "settled.main().equals(here)", "true"))
+                    .shownBy("FirstUseTest#aStoreThatIsNot*"),
+            new Mutation(
                             "owner-folder",
                             "A main folder on another machine or volume is a copy",
                             "Go by its path",

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * For work that asks about very many locations, one at a time. The first question takes a pass over the chosen files, and
- * leaves eight bytes for each. One thread at a time may use it.
+ * leaves eight bytes for each.
  */
 public final class FilesByLocation {
     private final FileSet files;
@@ -15,7 +15,7 @@ public final class FilesByLocation {
     private final long idMask;
 
     /** Ascending. Each has an id in its low bits, and a hash of the location in the others. */
-    private long @Nullable [] entries;
+    private volatile long @Nullable [] entries;
 
     public FilesByLocation(FileSet files, FileQuery chosen) {
         this.files = files;
@@ -39,13 +39,15 @@ public final class FilesByLocation {
     }
 
     private long[] entries() {
-        if (entries == null) {
-            entries = files.matching(chosen)
+        long[] all = entries;
+        if (all == null) {
+            all = files.matching(chosen)
                     .mapToLong(file -> hash(file.source().location()) | file.id())
                     .toArray();
-            Arrays.sort(entries);
+            Arrays.sort(all);
+            entries = all;
         }
-        return entries;
+        return all;
     }
 
     private long hash(String location) {
