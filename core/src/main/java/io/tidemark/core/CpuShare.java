@@ -32,10 +32,12 @@ final class CpuShare {
     /** A request that has computed for so long has got on, though it may have nothing to send yet. */
     private static final long PROGRESS_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** One for all schedulers, since a store's client has a scheduler of its own and must see the deadline too. */
+    private static final ThreadLocal<@Nullable Meter> METERS = new ThreadLocal<>();
+
     private final Scheduler scheduler;
     private final LongSupplier threadCpuNanos;
     private final int cores;
-    private final ThreadLocal<@Nullable Meter> meters = new ThreadLocal<>();
     private final Set<Request> large = new HashSet<>();
     private volatile long besideCommitsUntilNanos;
 
@@ -55,48 +57,48 @@ final class CpuShare {
 
     Scheduler.Bound bound(Requester requester) {
         Request request = new Request(requester);
-        Meter outer = meters.get();
-        meters.set(new Meter(request, request.deadline));
+        Meter outer = METERS.get();
+        METERS.set(new Meter(request, request.deadline));
         return () -> {
-            meters.set(outer);
+            METERS.set(outer);
             request.end();
         };
     }
 
     /** Only the thread that began a request may change what that holds. */
     Requester requester() {
-        Meter meter = meters.get();
+        Meter meter = ownMeter();
         return meter != null && meter.request.thread.equals(Thread.currentThread())
                 ? meter.request.requester
                 : () -> true;
     }
 
     Deadline deadline() {
-        Meter meter = meters.get();
+        Meter meter = METERS.get();
         return meter == null ? Deadline.NONE : meter.deadline;
     }
 
     /** For a thread that the request pays for, but may not wait for. */
     void dropDeadline() {
-        Meter meter = meters.get();
+        Meter meter = ownMeter();
         if (meter != null) {
             meter.deadline = Deadline.NONE;
         }
     }
 
     <T> T unbounded(Supplier<T> work) {
-        Meter outer = meters.get();
-        meters.set(null);
+        Meter outer = METERS.get();
+        METERS.set(null);
         try {
             return work.get();
         } finally {
-            meters.set(outer);
+            METERS.set(outer);
         }
     }
 
     /** For work that is bounded in another way. Held to the share, a cold server's lookups would queue without end. */
     <T> T brief(Supplier<T> work) {
-        Meter meter = meters.get();
+        Meter meter = ownMeter();
         if (meter == null) {
             return work.get();
         }
@@ -111,7 +113,7 @@ final class CpuShare {
 
     /** Takes back what {@link #brief} has granted. */
     void endBrief() {
-        Meter meter = meters.get();
+        Meter meter = ownMeter();
         if (meter != null) {
             meter.request.limitFree(FREE_NANOS);
         }
@@ -119,25 +121,25 @@ final class CpuShare {
 
     /** For work that another thread does for this one's request. */
     <T> Supplier<T> handOn(Supplier<T> work) {
-        Meter parent = meters.get();
+        Meter parent = ownMeter();
         if (parent == null || parent.request.ended) {
             return work;
         }
         Deadline deadline = parent.deadline;
         return () -> {
             Meter meter = new Meter(parent.request, deadline);
-            meters.set(meter);
+            METERS.set(meter);
             try {
                 return work.get();
             } finally {
-                meters.remove();
+                METERS.remove();
                 charge(meter.request, meter.read());
             }
         };
     }
 
     void betweenSteps() {
-        Meter meter = meters.get();
+        Meter meter = ownMeter();
         if (meter == null) {
             return;
         }
@@ -182,8 +184,14 @@ final class CpuShare {
         }
     }
 
+    private @Nullable Meter ownMeter() {
+        Meter meter = METERS.get();
+        return meter != null && meter.share.equals(this) ? meter : null;
+    }
+
     /** One thread's work for a request. */
     private final class Meter {
+        final CpuShare share = CpuShare.this;
         final Request request;
         Deadline deadline;
         boolean stepped;

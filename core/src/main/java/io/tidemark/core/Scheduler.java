@@ -143,6 +143,18 @@ public interface Scheduler {
     /** May wait, or throw {@code unavailable}. So call it only where no other request is waiting for this one's work. */
     default void betweenSteps() {}
 
+    /** Gives a class to the requests that the work, and the threads that it starts, make to the stores. */
+    default <T> T on(Errand errand, Supplier<T> work) {
+        return work.get();
+    }
+
+    default void runOn(Errand errand, Runnable work) {
+        on(errand, () -> {
+            work.run();
+            return true;
+        });
+    }
+
     /** Large requests get less for a while. */
     default void noteCommit() {}
 

@@ -164,7 +164,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     private <T> CompletableFuture<T> fork(Supplier<T> work, ExecutorService pool) {
         try {
-            return CompletableFuture.supplyAsync(share.handOn(JobCosts.handOn(work)), entryTo(pool));
+            return CompletableFuture.supplyAsync(share.handOn(JobCosts.handOn(Errand.handOn(work))), entryTo(pool));
         } catch (RejectedExecutionException e) {
             throw ErrorCode.UNAVAILABLE.error("Cannot start more work: this process is stopping", e);
         }
@@ -220,7 +220,12 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     @Override
     public <T> T forAll(Supplier<T> begin) {
-        return share.unbounded(begin);
+        return share.unbounded(() -> Errand.USUAL.during(begin));
+    }
+
+    @Override
+    public <T> T on(Errand errand, Supplier<T> work) {
+        return errand.during(work);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.gate.Gates;
 import io.tidemark.store.health.ClusterHealth;
 import io.tidemark.store.health.StoreHealth;
 import io.tidemark.store.health.WatchedStore;
@@ -420,6 +421,16 @@ public final class ClusterStore implements ObjectStore {
     public Optional<String> sharedEndpointOf(String location) {
         Optional<String> host = remoteHostOf(holder(location));
         return host.isEmpty() ? Optional.of("") : host.filter(ingestHosts::contains);
+    }
+
+    @Override
+    public Optional<Gates> gates() {
+        return plain(main) instanceof FolderStore ? Optional.of(Gates.OF_PROCESS) : main.gates();
+    }
+
+    @Override
+    public boolean hasSpareRoom(String location) {
+        return holder(location).hasSpareRoom(location);
     }
 
     @Override

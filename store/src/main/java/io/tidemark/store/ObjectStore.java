@@ -3,6 +3,7 @@ package io.tidemark.store;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.store.gate.Gates;
 import io.tidemark.store.health.StoreHealth;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -77,6 +78,16 @@ public interface ObjectStore extends AutoCloseable {
 
     default Capabilities capabilitiesOf(String location) {
         return Capabilities.MEMORY;
+    }
+
+    /** Those that its requests pass, if any of them can go to a bucket. */
+    default Optional<Gates> gates() {
+        return Optional.empty();
+    }
+
+    /** Whether a further copy of a read would take no room that others wait for, and would repeat no refused request. */
+    default boolean hasSpareRoom(String location) {
+        return true;
     }
 
     /** Asks once for an object that is absent, to see how long the store takes. */

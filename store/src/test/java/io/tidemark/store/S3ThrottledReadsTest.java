@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.tidemark.core.Errand;
 import io.tidemark.core.StoreFault;
+import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.store.s3.Refusals;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,13 +70,24 @@ class S3ThrottledReadsTest {
     }
 
     @Test
-    void aCallerHearsOfEachRefusalThatTheRetriesHide() {
-        AtomicInteger heard = new AtomicInteger();
+    void aRefusedRequestLeavesNoRoomForACopyUntilItHasEnded() {
+        List<Boolean> seen = new CopyOnWriteArrayList<>();
         requests.set(ATTEMPTS - 2);
+        duringRefusal = () -> seen.add(store.hasSpareRoom(THROTTLED));
 
-        assertThat(Refusals.heardBy(heard::incrementAndGet, () -> store.stat(THROTTLED)))
-                .isPresent();
-        assertThat(heard).hasValue(2);
+        assertThat(store.stat(THROTTLED)).isPresent();
+
+        assertThat(seen).containsExactly(true, false);
+        assertThat(store.hasSpareRoom(THROTTLED)).isTrue();
+    }
+
+    @Test
+    void aSpareCopyEndsAtItsFirstRefusal() {
+        try (SystemScheduler scheduler = new SystemScheduler()) {
+            assertThatThrownBy(() -> scheduler.on(Errand.current().asSpare(), () -> store.stat(THROTTLED)))
+                    .isInstanceOf(StoreFault.class);
+        }
+        assertThat(requests).hasValue(1);
     }
 
     private void answer(HttpExchange exchange) throws IOException {

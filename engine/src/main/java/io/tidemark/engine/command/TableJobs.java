@@ -1,5 +1,6 @@
 package io.tidemark.engine.command;
 
+import io.tidemark.core.Errand;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
@@ -138,12 +139,15 @@ public final class TableJobs {
                 expireRounds.run(() -> cleanup.expire(retention(), Long.MAX_VALUE, Effort.BACKGROUND));
             }
         });
-        upkeep.repeat("Cleaning" + table, () -> untilDue(cleanRounds), this::cleanIfDue);
+        upkeep.repeat(
+                "Cleaning" + table,
+                () -> untilDue(cleanRounds),
+                () -> term.scheduler().runOn(Errand.UPKEEP, this::cleanIfDue));
         TwinRepair twins = new TwinRepair(term);
         upkeep.repeat("Checking the twins of" + table, () -> untilDue(twinRounds), () -> {
             if (twinRounds.due(cleanInterval())) {
                 twinRounds.run(() -> {
-                    twins.round();
+                    term.scheduler().runOn(Errand.UPKEEP, twins::round);
                     separateTwins(Effort.BACKGROUND);
                 });
             }

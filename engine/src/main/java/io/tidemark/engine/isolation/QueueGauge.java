@@ -1,8 +1,11 @@
 package io.tidemark.engine.isolation;
 
+import io.tidemark.core.Errand;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.gate.Room;
+import io.tidemark.store.gate.Steering;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +40,15 @@ final class QueueGauge {
     /** One stall, which may be this server's own, must not count for more than a few seconds of calm. */
     private static final double MOST_LOST_BY_ONE = 1;
 
+    /**
+     * Bursts take all of a quick store's cores and set the commits' p99, while most pings stay quick. A ping that meets one is late
+     * by this much beyond chance, and costs as much as 25 calm ones gain.
+     */
+    private static final double LATE = Math.log(1.5);
+
+    private static final double DEVIATIONS_OF_CHANCE = 3;
+    private static final double LOST_BY_A_LATE_ONE = 3;
+
     private static final int PINGS_OF_A_MEASURE = 64;
     private static final int MOST_UNANSWERED = 32;
     /** A measure's pings that are unanswered by then count with their age. Leaving the slow ones out would make it too strict. */
@@ -48,7 +60,7 @@ final class QueueGauge {
     private static final Duration LIFE_OF_A_MEASURE = Duration.ofSeconds(30);
 
     /** Workers have cut their limits to an eighth by then. If pings are still slow, they are probably not the cause. */
-    private static final double LOSS_THAT_CALLS_FOR_A_MEASURE = Math.log(8) / EndpointLimit.GAIN;
+    private static final double LOSS_THAT_CALLS_FOR_A_MEASURE = Math.log(8) / Steering.GAIN;
 
     private record Ping(long startNanos, CompletableFuture<Long> nanos) {}
 
@@ -59,6 +71,7 @@ final class QueueGauge {
     private Use use;
     private double allowed;
     private double standardError;
+    private double late;
     private double slack;
     private double mostSlack;
     private boolean measuring;
@@ -127,7 +140,7 @@ final class QueueGauge {
     private void ping(String location, Ping ping) {
         long startNanos = scheduler.nanoTime();
         try {
-            store.ping(location);
+            scheduler.runOn(Errand.COMMIT, () -> store.ping(location));
         } catch (TidemarkException refused) {
             // A refusal has waited in the same queue.
         } finally {
@@ -139,7 +152,8 @@ final class QueueGauge {
     }
 
     private synchronized void steerBy(long nanos) {
-        slack += Math.max(-MOST_LOST_BY_ONE, allowed - use.waiter.timeWith(nanos));
+        double time = use.waiter.timeWith(nanos);
+        slack += Math.max(-MOST_LOST_BY_ONE, allowed - time) - (time > late ? LOST_BY_A_LATE_ONE : 0);
         mostSlack = Math.max(mostSlack, slack);
     }
 
@@ -175,6 +189,9 @@ final class QueueGauge {
                     .sum();
             standardError = Math.sqrt(squares) / usual.size();
             allowed = mean + standardError + RISE_ALLOWED;
+            late = Math.exp(mean) - use.waiter.otherNanos < Steering.NANOS_OF_A_QUICK_STORE
+                    ? mean + DEVIATIONS_OF_CHANCE * Math.sqrt(squares / usual.size()) + LATE
+                    : Double.POSITIVE_INFINITY;
         }
     }
 }

@@ -3,6 +3,7 @@ package io.tidemark.engine.isolation;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.gate.Room;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -38,6 +39,9 @@ public final class StoreQueues {
     private final ObjectStore store;
     private final EndpointsInUse endpoints;
     private final Workers workers;
+    /** Under which the server steers its own upkeep. */
+    private final String ownName = "own " + System.identityHashCode(this);
+
     private final Map<String, QueueGauge> gauges = new HashMap<>();
     private volatile Map<String, QueueGauge> inUse = Map.of();
     private volatile long lookupsUntilNanos;
@@ -82,6 +86,7 @@ public final class StoreQueues {
             found.put(endpoint, gauge);
         });
         inUse = found;
+        store.gates().ifPresent(gates -> gates.heed(ownName, rooms()));
     }
 
     /** Workers hold back during a measure, so among many stores a few are measured quickly, and not all slowly. */
@@ -119,7 +124,7 @@ public final class StoreQueues {
 
     private List<QueueGauge> timed() {
         return inUse.entrySet().stream()
-                .filter(endpoint -> !WorkerLimits.isDisk(store, endpoint.getKey()))
+                .filter(endpoint -> !LaneStore.isDisk(store, endpoint.getKey()))
                 .map(Map.Entry::getValue)
                 .toList();
     }

@@ -1,6 +1,7 @@
 package io.tidemark.engine.isolation;
 
 import io.tidemark.core.Deadline;
+import io.tidemark.core.Errand;
 import io.tidemark.core.Heap;
 import io.tidemark.core.Scheduler;
 import java.time.Duration;
@@ -101,6 +102,11 @@ public final class YieldingScheduler implements Scheduler {
     @Override
     public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
         return inner.awaitDone(future, timeout);
+    }
+
+    @Override
+    public <T> T on(Errand errand, Supplier<T> work) {
+        return inner.on(errand, work);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.Errand;
 import io.tidemark.core.JobCosts;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.liveness.Readers;
@@ -83,7 +84,7 @@ final class CacheWarmer {
         }
         readers.scheduler().start(() -> {
             try {
-                load(directories, PARALLEL_READS_UNASKED);
+                readers.scheduler().runOn(Errand.UPKEEP, () -> load(directories, PARALLEL_READS_UNASKED));
                 afterwards.run();
             } catch (TidemarkException e) {
                 LOG.debug("Cannot prepare for lookups, which load what they need and report their own errors", e);

@@ -2,10 +2,12 @@ package io.tidemark.engine.isolation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.engine.task.Lane;
+import io.tidemark.core.Urgency;
 import io.tidemark.store.Capabilities;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.gate.Gates;
+import io.tidemark.store.gate.Room;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.time.Duration;
 import java.util.List;
@@ -100,9 +102,9 @@ class YieldingSchedulerTest {
                 return Capabilities.FOLDER;
             }
         };
-        WorkerLimits limits = new WorkerLimits(clock, folder, 1);
-        limits.heed("a", Map.of(Capabilities.FOLDERS, new Room(0, 0, false)));
-        new LimitedStore(folder, standstill, limits, Lane.BUILD, () -> false).stat("x");
+        Gates gates = new Gates(clock);
+        gates.heed("a", Map.of(Capabilities.FOLDERS, new Room(0, 0, false)));
+        new LaneStore(folder, standstill, gates, () -> Urgency.BUILD).stat("x");
         assertThat(clock.seconds()).isEqualTo(0.1);
 
         standstill.set("a", Duration.ofMillis(100));

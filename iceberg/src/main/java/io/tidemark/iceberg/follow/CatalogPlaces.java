@@ -121,6 +121,11 @@ public final class CatalogPlaces extends ForwardingStore {
     }
 
     @Override
+    public boolean hasSpareRoom(String location) {
+        return holder(location).hasSpareRoom(location);
+    }
+
+    @Override
     protected ObjectStore holder(String location) {
         List<NamedPlace> places = placesAround(location);
         return places.isEmpty() ? inner : new Request(location, places.getLast());

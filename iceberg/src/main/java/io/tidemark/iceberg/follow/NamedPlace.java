@@ -168,6 +168,11 @@ final class NamedPlace extends ForwardingStore {
     }
 
     @Override
+    public boolean hasSpareRoom(String location) {
+        return access == null || holder(location).hasSpareRoom(location);
+    }
+
+    @Override
     protected ObjectStore holder(String location) {
         Access current = Objects.requireNonNull(access);
         String prefix = current.prefixOf(location);

@@ -52,7 +52,9 @@ final class MissGate {
         }
         boolean waits = !turn.isDone();
         try {
-            scheduler.await(turn);
+            while (!turn.isDone()) {
+                scheduler.awaitInLine(turn, Duration.ofDays(1));
+            }
         } catch (RuntimeException interrupted) {
             giveUp(turn);
             throw interrupted;

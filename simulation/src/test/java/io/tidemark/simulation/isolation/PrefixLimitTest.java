@@ -2,14 +2,16 @@ package io.tidemark.simulation.isolation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.engine.isolation.PacedStore;
+import io.tidemark.core.Errand;
+import io.tidemark.core.Urgency;
+import io.tidemark.engine.Lifetime;
 import io.tidemark.simulation.world.Faults;
 import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.World;
-import io.tidemark.store.MemoryStore;
-import io.tidemark.store.ObjectStore;
-import io.tidemark.store.s3.Refusals;
-import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.Capabilities;
+import io.tidemark.store.gate.Gate;
+import io.tidemark.store.gate.Gates;
+import io.tidemark.store.gate.Prefix;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,35 +31,14 @@ class PrefixLimitTest {
     private int limit = 800;
     private double refusedByChance;
 
-    /** It tries again as the SDK does. */
-    private final ObjectStore s3 = new ForwardingStore(new MemoryStore()) {
-        @Override
-        public byte[] get(String location) {
-            Runnable listener = Refusals.listener();
-            String who = location.substring(location.lastIndexOf('/') + 1);
-            for (int backoff = 200; ; backoff = Math.min(4000, 2 * backoff)) {
-                boolean admitted = !world.dice().chance(refusedByChance)
-                        && (!location.startsWith(TABLE)
-                                || usedBySecond.merge(world.nanos() / 1_000_000_000, 1, Integer::sum) <= limit);
-                process.sleep(world.dice().millis(15, 60));
-                (admitted ? answered : refused).merge(who, 1, Integer::sum);
-                if (admitted) {
-                    return new byte[0];
-                }
-                listener.run();
-                process.sleep(Duration.ofMillis(world.dice().nextInt(backoff)));
-            }
-        }
-    };
-
     @ParameterizedTest
     @ValueSource(ints = {1, 8})
     void aBuildStaysNearTheLimitAndLeavesWritersRoom(int workers) {
         for (int worker = 0; worker < workers; worker++) {
-            read(new PacedStore(s3, process), TABLE, "build", 256 / workers);
+            read(newNode(), Urgency.BUILD, TABLE, "build", 256 / workers);
             pass(0.13);
         }
-        read(s3, TABLE, "writer", 2);
+        read(newNode(), Urgency.COMMIT, TABLE, "writer", 2);
         pass(5);
 
         assertThat(perSecond("build", 60)).isGreaterThan(0.8 * (limit - 60));
@@ -66,8 +47,8 @@ class PrefixLimitTest {
 
     @Test
     void withNoPaceWritersAreRefusedAllTheTime() {
-        read(s3, TABLE, "build", 256);
-        read(s3, TABLE, "writer", 2);
+        read(newNode(), Urgency.COMMIT, TABLE, "build", 256);
+        read(newNode(), Urgency.COMMIT, TABLE, "writer", 2);
         pass(20);
 
         assertThat(shareRefused("writer")).isGreaterThan(0.3);
@@ -75,10 +56,10 @@ class PrefixLimitTest {
 
     @Test
     void anotherTableIsNotSlowed() {
-        ObjectStore paced = new PacedStore(s3, process);
+        Gate node = newNode();
         limit = 50;
-        read(paced, TABLE, "build", 32);
-        read(paced, "s3://lake/other/", "other", 32);
+        read(node, Urgency.BUILD, TABLE, "build", 32);
+        read(node, Urgency.BUILD, "s3://lake/other/", "other", 32);
         pass(3);
 
         assertThat(perSecond("other", 5)).isGreaterThan(950);
@@ -86,7 +67,7 @@ class PrefixLimitTest {
 
     @Test
     void thePaceFollowsALimitThatFallsAndRises() {
-        read(new PacedStore(s3, process), TABLE, "build", 64);
+        read(newNode(), Urgency.BUILD, TABLE, "build", 64);
         pass(5);
         limit = 200;
         pass(5);
@@ -100,7 +81,7 @@ class PrefixLimitTest {
 
     @Test
     void neitherRareRefusalsNorAnOutageLeaveAPace() {
-        read(new PacedStore(s3, process), "s3://lake/other/", "build", 32);
+        read(newNode(), Urgency.BUILD, "s3://lake/other/", "build", 32);
         refusedByChance = 1;
         pass(5);
         refusedByChance = 0.001;
@@ -109,13 +90,86 @@ class PrefixLimitTest {
         assertThat(perSecond("build", 10)).isGreaterThan(950);
     }
 
-    private void read(ObjectStore store, String table, String who, int threads) {
+    /** The case of journal/bugs/lookups-behind-upkeep.md: upkeep that always has more, and lookups that want 60 reads a second. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 8})
+    void lookupsAreAnsweredWhateverUpkeepDoes(int workers) {
+        limit = 165;
+        Gate server = newNode();
+        read(server, Urgency.UPKEEP, TABLE, "upkeep", 64);
+        for (int worker = 0; worker < workers; worker++) {
+            Gate node = newNode();
+            read(node, Urgency.SETTLING, TABLE, "upkeep", 64);
+            read(node, Urgency.BUILD, TABLE, "build", 64);
+        }
+        pass(5);
+        new Lifetime(process).repeat("Looking up", Duration.ofSeconds(1).dividedBy(60), () -> {
+            var unused = process.launch(() -> get(server, Urgency.READ, TABLE + "lookup"));
+        });
+        pass(15);
+
+        assertThat(perSecond("lookup", 60)).isGreaterThan(58);
+        assertThat(shareRefused("lookup")).isLessThan(0.2);
+        assertThat(answered.get("upkeep") + answered.getOrDefault("build", 0)).isGreaterThan(60 * 50);
+        assertThat(answered.containsKey("build")).isEqualTo(workers > 0);
+    }
+
+    @Test
+    void lookupsThatWantMoreThanTheLimitGetItAndWasteLittle() {
+        limit = 165;
+        read(newNode(), Urgency.READ, TABLE, "lookup", 500);
+        read(newNode(), Urgency.UPKEEP, TABLE, "upkeep", 64);
+        pass(30);
+
+        assertThat(perSecond("lookup", 20)).isGreaterThan(0.9 * limit);
+        assertThat(shareRefused("lookup")).isLessThan(0.25);
+    }
+
+    @Test
+    void aStoreThatRefusesEverythingGetsNoMoreThanBefore() {
+        limit = 100;
+        read(newNode(), Urgency.BUILD, TABLE, "build", 2048);
+        pass(10);
+        refusedByChance = 1;
+        pass(40);
+
+        assertThat(perSecond("build", 10)).isZero();
+        assertThat(refused.get("build")).isLessThan(10 * limit);
+    }
+
+    private Gate newNode() {
+        return new Gates(process).of(Capabilities.AWS);
+    }
+
+    private void read(Gate node, Urgency urgency, String table, String who, int threads) {
         for (int thread = 0; thread < threads; thread++) {
             var unused = process.launch(() -> {
                 while (process.alive()) {
-                    store.get(table + "day=" + world.dice().nextInt(1000) + "/" + who);
+                    get(node, urgency, table + "day=" + world.dice().nextInt(1000) + "/" + who);
                 }
             });
+        }
+    }
+
+    /** It tries again for ever, with the pauses of background work. */
+    private void get(Gate node, Urgency urgency, String location) {
+        String who = location.substring(location.lastIndexOf('/') + 1);
+        try (Gate.Request request = node.request(Prefix.of(location, false), 0, Errand.of(urgency))) {
+            for (int backoff = 200; ; backoff = Math.min(4000, 2 * backoff)) {
+                try (var _ = request.enter()) {
+                    boolean admitted = !world.dice().chance(refusedByChance)
+                            && (!location.startsWith(TABLE)
+                                    || usedBySecond.merge(world.nanos() / 1_000_000_000, 1, Integer::sum) <= limit);
+                    process.sleep(world.dice().millis(15, 60));
+                    (admitted ? answered : refused).merge(who, 1, Integer::sum);
+                    if (admitted) {
+                        request.answered();
+                        return;
+                    }
+                }
+                request.refused();
+                process.sleep(Duration.ofMillis(world.dice().nextInt(backoff)));
+            }
         }
     }
 

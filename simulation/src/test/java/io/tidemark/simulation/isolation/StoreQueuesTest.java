@@ -2,18 +2,20 @@ package io.tidemark.simulation.isolation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Errand;
+import io.tidemark.core.Urgency;
 import io.tidemark.engine.Lifetime;
-import io.tidemark.engine.isolation.LimitedStore;
 import io.tidemark.engine.isolation.StoreQueues;
-import io.tidemark.engine.isolation.WorkerLimits;
 import io.tidemark.engine.isolation.Writers;
-import io.tidemark.engine.task.Lane;
 import io.tidemark.simulation.world.Faults;
 import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.World;
 import io.tidemark.store.Capabilities;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.gate.Gate;
+import io.tidemark.store.gate.Gates;
+import io.tidemark.store.gate.Prefix;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,10 +42,14 @@ class StoreQueuesTest {
         int cores = 8;
         double travelMillis = 1;
         double spread = 0.2;
+        double shareStalled;
 
         void answer(double meanMillis) {
             process.sleep(Duration.ofNanos(
                     (long) (1e6 * travelMillis * Math.exp(spread * world.dice().nextGaussian()))));
+            if (shareStalled > 0 && world.dice().chance(shareStalled)) {
+                process.sleep(Duration.ofMillis(40));
+            }
             long start = world.nanos();
             while (busyUntil.size() >= cores) {
                 start = Math.max(start, busyUntil.remove());
@@ -142,17 +148,16 @@ class StoreQueuesTest {
     }
 
     @Test
-    void aQuickStoreGetsOneRequestForEachTwoSlotsThoughItsPingsShowNoQueue() {
+    void aQuickStoreGetsAllThatItHasRoomForUntilAFewPingsAreLate() {
         other.cores = 1000;
         commit(LAKE, new Writers(false, LAKE));
-        WorkerLimits limits = build(LAKE, 1);
+        Gates limits = build(LAKE, 1);
         watch(20);
+        assertThat(limits.leastLimit()).isGreaterThanOrEqualTo(4 * SLOTS);
 
-        assertThat(limits.least()).isEqualTo(SLOTS / 2);
-
-        other.travelMillis = 10;
-        watch(50);
-        assertThat(limits.least()).isGreaterThanOrEqualTo(4 * SLOTS);
+        other.shareStalled = 0.06;
+        watch(5);
+        assertThat(limits.leastLimit()).isLessThan(SLOTS);
     }
 
     @Test
@@ -213,15 +218,15 @@ class StoreQueuesTest {
     void aStoreThatNoCommitUsesHasNoLimitUntilLookupsWaitThere() {
         commit(OWN, new Writers(true, ON_AWS));
         other.cores = 2;
-        WorkerLimits limits = build(DATA, 1);
+        Gates limits = build(DATA, 1);
         assertThat(watch(5).readsPerSecond).isGreaterThan(390);
         assertThat(queues.rooms()).containsOnlyKeys("own");
-        assertThat(limits.least()).isZero();
+        assertThat(limits.leastLimit()).isZero();
 
         new Lifetime(process).repeat("Looking up", Duration.ofSeconds(1), queues::noteLookup);
         watch(15);
         assertThat(watch(10).readsPerSecond).isGreaterThan(390);
-        assertThat(limits.least()).isBetween(10, 30);
+        assertThat(limits.leastLimit()).isBetween(10, 30);
     }
 
     @Test
@@ -240,11 +245,11 @@ class StoreQueuesTest {
                 return new byte[0];
             }
         };
-        ObjectStore limited =
-                new LimitedStore(many, process, new WorkerLimits(process, many, 8), Lane.BUILD, () -> false);
+        Gates gates = new Gates(process);
+        gates.setSlots(8);
         var unused = process.launch(() -> {
-            IntStream.range(0, 99).forEach(store -> limited.get("store-" + store));
-            IntStream.range(0, 400).forEach(_ -> process.launch(() -> limited.get("slow")));
+            IntStream.range(0, 99).forEach(store -> read(gates, many, "store-" + store));
+            IntStream.range(0, 400).forEach(_ -> process.launch(() -> read(gates, many, "slow")));
         });
         watch(1);
 
@@ -283,16 +288,24 @@ class StoreQueuesTest {
     }
 
     /** Returns the last worker's limits. */
-    private WorkerLimits build(String location, int workers) {
+    private Gates build(String location, int workers) {
         building = true;
-        WorkerLimits limits = new WorkerLimits(process, stores, SLOTS);
+        Gates limits = new Gates(process);
+        limits.setSlots(SLOTS);
         limits.heed("server", queues.rooms());
         new Lifetime(process).repeat("Polling", Duration.ofMillis(100), () -> limits.heed("server", queues.rooms()));
-        ObjectStore limited = new LimitedStore(stores, process, limits, Lane.BUILD, () -> false);
         for (int thread = 0; thread < 4 * SLOTS; thread++) {
-            new Lifetime(process).repeat("Reading", Duration.ZERO, () -> limited.get(location));
+            new Lifetime(process).repeat("Reading", Duration.ZERO, () -> read(limits, stores, location));
         }
         return workers == 1 ? limits : build(location, workers - 1);
+    }
+
+    private static void read(Gates gates, ObjectStore store, String location) {
+        Gate gate = gates.of(store.capabilitiesOf(location));
+        try (Gate.Request request = gate.request(Prefix.of(location, false), 0, Errand.of(Urgency.BUILD));
+                var _ = request.enter()) {
+            store.get(location);
+        }
     }
 
     private Seen watch(int seconds) {

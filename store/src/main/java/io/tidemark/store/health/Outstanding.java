@@ -1,6 +1,7 @@
 package io.tidemark.store.health;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.store.gate.TimeInLine;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -26,6 +27,7 @@ final class Outstanding {
     /** One request. Its times are scaled down by its size. */
     final class Request {
         private final long startNanos = scheduler.nanoTime();
+        final TimeInLine inLine = new TimeInLine();
         private final double scale;
         private @Nullable String failure;
         private boolean answered;
@@ -35,7 +37,8 @@ final class Outstanding {
         }
 
         Duration age() {
-            return Duration.ofNanos((long) ((scheduler.nanoTime() - startNanos) / scale));
+            long now = scheduler.nanoTime();
+            return Duration.ofNanos((long) ((now - startNanos - inLine.nanos(now)) / scale));
         }
 
         private boolean bad() {
@@ -72,6 +75,11 @@ final class Outstanding {
 
     synchronized void failed(Request request, String message) {
         request.failure = message;
+    }
+
+    /** For one that ended for a reason of this process's own. */
+    synchronized void withdraw(Request request) {
+        requests.remove(request);
     }
 
     synchronized void answered(Request request) {

@@ -1,5 +1,6 @@
 package io.tidemark.store.health;
 
+import io.tidemark.core.Deadline;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import java.time.Duration;
@@ -20,14 +21,17 @@ final class Silence {
 
     <T> T during(Supplier<T> request) {
         begin();
-        String failure = null;
         try {
-            return request.get();
+            T answer = request.get();
+            note(null);
+            return answer;
         } catch (TidemarkException e) {
-            failure = Presence.isAnAnswer(e) ? null : e.getMessage();
+            if (!(e instanceof Deadline.Passed)) {
+                note(Presence.isAnAnswer(e) ? null : e.getMessage());
+            }
             throw e;
         } finally {
-            end(failure);
+            end();
         }
     }
 
@@ -47,8 +51,11 @@ final class Silence {
         waiting++;
     }
 
-    private synchronized void end(@Nullable String failure) {
+    private synchronized void end() {
         waiting--;
+    }
+
+    private synchronized void note(@Nullable String failure) {
         lastFailure = failure;
         if (failure == null) {
             sinceNanos = scheduler.nanoTime();

@@ -1,5 +1,7 @@
 package io.tidemark.store.health;
 
+import io.tidemark.core.Deadline;
+import io.tidemark.core.Errand;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
@@ -326,7 +328,7 @@ public final class WatchedStore extends ForwardingStore {
                 passCheck();
             } catch (TidemarkException e) {
                 // It says nothing of the object that was asked for.
-                throw StoreFault.is(StoreFault.Kind.THROTTLED, e)
+                throw e instanceof Deadline.Passed || StoreFault.is(StoreFault.Kind.THROTTLED, e)
                         ? e
                         : new StoreFault(StoreFault.Kind.AWAY, null, e.getMessage(), null);
             }
@@ -339,7 +341,7 @@ public final class WatchedStore extends ForwardingStore {
         try {
             return step.get();
         } catch (TidemarkException e) {
-            if (e.code() == ErrorCode.UNAVAILABLE) {
+            if (e.code() == ErrorCode.UNAVAILABLE && !(e instanceof Deadline.Passed)) {
                 kind.failed(kind.begin(1), e.getMessage());
             }
             throw e;
@@ -365,14 +367,17 @@ public final class WatchedStore extends ForwardingStore {
     private <T> T watch(Outstanding kind, long bytes, Supplier<T> request) {
         Outstanding.Request sent = kind.begin(1 + bytes / BYTES_PER_ROUND_TRIP);
         try {
-            T result = request.get();
+            T result = sent.inLine.of(request);
             kind.answered(sent);
             if (kind == writes) {
                 wrote(sent.age());
             }
             return result;
         } catch (RuntimeException e) {
-            if (e instanceof TidemarkException error && error.code() == ErrorCode.UNAVAILABLE) {
+            if (e instanceof Deadline.Passed
+                    || (Errand.current().spare() && StoreFault.is(StoreFault.Kind.THROTTLED, e))) {
+                kind.withdraw(sent);
+            } else if (e instanceof TidemarkException error && error.code() == ErrorCode.UNAVAILABLE) {
                 kind.failed(sent, error.getMessage());
             } else {
                 kind.answered(sent);

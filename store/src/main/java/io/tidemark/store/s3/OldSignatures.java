@@ -17,7 +17,7 @@ record OldSignatures(S3Client client) {
             try {
                 client.getObjectAsBytes(get -> get.bucket(object.bucket())
                         .key(object.key())
-                        .overrideConfiguration(call -> call.addPlugin(S3Clients.ONE_TRY)));
+                        .overrideConfiguration(call -> call.addPlugin(GatedClient.ONE_TRY)));
                 return false;
             } catch (S3Exception reply) {
                 if (reply.statusCode() != HttpStatusCode.FORBIDDEN) {

@@ -30,7 +30,7 @@ record Payload(byte[] bytes, int length) {
     void putOnceAt(S3Client client, S3Address object) {
         client.putObject(
                 requestFor(object)
-                        .overrideConfiguration(call -> call.addPlugin(S3Clients.ONE_TRY))
+                        .overrideConfiguration(call -> call.addPlugin(GatedClient.ONE_TRY))
                         .build(),
                 body());
     }
@@ -39,6 +39,7 @@ record Payload(byte[] bytes, int length) {
         return PutObjectRequest.builder()
                 .bucket(object.bucket())
                 .key(object.key())
+                .contentLength((long) length)
                 .checksumCRC32C(crc32c());
     }
 }

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.core.SdkPlugin;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
@@ -20,29 +19,21 @@ import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
 import software.amazon.awssdk.regions.providers.InstanceProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
-import software.amazon.awssdk.retries.api.BackoffStrategy;
-import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.AttributeMap;
 
-/** Builds SDK clients: credentials, region, connection pool, time-outs and retries. */
+/** Builds SDK clients: credentials, region, connection pool and time-outs. */
 final class S3Clients {
-    /** For a request that must not be repeated. */
-    static final SdkPlugin ONE_TRY =
-            client -> client.overrideConfiguration(calls -> calls.retryStrategy(AwsRetryStrategy.doNotRetry()));
-
     private static final int MAX_CONNECTIONS = 1024;
-    private static final int MAX_ATTEMPTS = 6;
-    private static final int CONDITIONAL_REQUEST_CONFLICT = 409;
     private static final Duration LONGEST_ATTEMPT = Duration.ofSeconds(20);
     private static final Scheduler CLOCK = new SystemScheduler();
 
     private S3Clients() {}
 
-    static S3Client create(S3Address place, S3Endpoint endpoint, ServiceKind kind, Consumer<S3ClientBuilder> identity) {
+    static GatedClient create(
+            S3Address place, S3Endpoint endpoint, ServiceKind kind, Consumer<S3ClientBuilder> identity) {
         CompletableFuture<S3Client> built = new CompletableFuture<>();
         S3ClientBuilder builder = S3Client.builder()
                 .region(region(endpoint))
@@ -57,9 +48,8 @@ final class S3Clients {
                 .putAuthScheme(new ChecksummedPayloadScheme())
                 .overrideConfiguration(configuration -> {
                     configuration
-                            .retryStrategy(retries())
+                            .retryStrategy(AwsRetryStrategy.doNotRetry())
                             .addExecutionInterceptor(new DropRefusedConnection())
-                            .addExecutionInterceptor(new Refusals())
                             .addExecutionInterceptor(kind)
                             .addExecutionInterceptor(new CheckReplies());
                     Optional.ofNullable(place.encryption()).ifPresent(configuration::addExecutionInterceptor);
@@ -75,7 +65,7 @@ final class S3Clients {
             builder.forcePathStyle(true).fipsEnabled(false).dualstackEnabled(false);
         }
         built.complete(builder.build());
-        return built.join();
+        return new GatedClient(built.join(), place, kind, CLOCK);
     }
 
     private record Connections(Runnable ping) implements SdkHttpClient.Builder<Connections> {
@@ -92,7 +82,7 @@ final class S3Clients {
                     .connectionMaxIdleTime(Duration.ofSeconds(15))
                     .tcpKeepAlive(true)
                     .buildWithDefaults(defaults);
-            return new Deadline(pool, CLOCK, ping);
+            return new SilenceLimit(pool, CLOCK, ping);
         }
     }
 
@@ -100,18 +90,6 @@ final class S3Clients {
     private static void ping(S3Client client, S3Address place) {
         client.headBucket(head ->
                 head.bucket(place.bucket()).overrideConfiguration(call -> call.apiCallTimeout(LONGEST_ATTEMPT)));
-    }
-
-    private static RetryStrategy retries() {
-        return AwsRetryStrategy.standardRetryStrategy().toBuilder()
-                .maxAttempts(MAX_ATTEMPTS)
-                .circuitBreakerEnabled(false)
-                .backoffStrategy(BackoffStrategy.exponentialDelay(Duration.ofMillis(25), Duration.ofSeconds(1)))
-                .throttlingBackoffStrategy(
-                        BackoffStrategy.exponentialDelay(Duration.ofMillis(200), Duration.ofSeconds(4)))
-                .retryOnException(failure -> failure instanceof S3Exception s3
-                        && (s3.statusCode() == CONDITIONAL_REQUEST_CONFLICT || S3Errors.isKmsBusy(s3)))
-                .build();
     }
 
     /** On AWS a guess would send requests to a region that the network or the law may rule out. Other stores ignore it. */

@@ -15,7 +15,7 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** Turns the SDK's exceptions into ours, once its retries are spent. */
+/** Turns the SDK's exceptions into ours, once the retries are spent. */
 public final class S3Errors {
     private static final Set<String> KMS_BUSY = Set.of(
             "KMS.ThrottlingException",
@@ -44,10 +44,13 @@ public final class S3Errors {
     }
 
     /** For a 503 while other reads get through. With no code it is the reply to a HEAD, which cannot say "slow down". */
-    static RuntimeException ofQueuedRead(S3Address object, String location, S3Exception reply) {
-        return codeOf(reply).isEmpty()
-                ? new StoreFault(
-                        StoreFault.Kind.THROTTLED, location, "Cannot read " + object + ": " + reply.getMessage(), reply)
+    static SdkException asThrottling(S3Exception reply) {
+        return codeOf(reply).isEmpty() && reply.awsErrorDetails() != null
+                ? reply.toBuilder()
+                        .awsErrorDetails(reply.awsErrorDetails().toBuilder()
+                                .errorCode("SlowDown")
+                                .build())
+                        .build()
                 : reply;
     }
 
@@ -77,7 +80,7 @@ public final class S3Errors {
             fromSdk |= cause instanceof SdkException;
             unreachable |= cause instanceof IOException
                     || cause instanceof RetryableException
-                    || cause instanceof Deadline.Passed;
+                    || cause instanceof SilenceLimit.Passed;
         }
         return fromSdk && unreachable;
     }

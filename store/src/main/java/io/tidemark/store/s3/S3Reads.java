@@ -11,10 +11,8 @@ import io.tidemark.store.ReadChecks;
 import io.tidemark.store.Slice;
 import java.io.IOException;
 import java.io.InputStream;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +26,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * Reads that trust no reply until it is whole: stores have answered 200 with a short or empty body. Bodies are consumed
- * inside the SDK's call, so that its retries cover them.
+ * inside the SDK's call, so that the retries cover them.
  */
 final class S3Reads {
     private static final Pattern CONTENT_RANGE = Pattern.compile("bytes ([0-9]{1,18})-([0-9]{1,18})/([0-9]{1,18})");
@@ -37,12 +35,8 @@ final class S3Reads {
     private static final int FORBIDDEN = 403;
     private static final int NOT_FOUND = 404;
     private static final int SERVICE_UNAVAILABLE = 503;
-    private static final long LONGEST_QUEUE_NANOS = Duration.ofSeconds(30).toNanos();
-    /** A limit for each second may let nothing through for most of one. */
-    private static final long LONGEST_GAP_NANOS = Duration.ofSeconds(3).toNanos();
 
     private final S3Client client;
-    private volatile long lastAnswerNanos = System.nanoTime() - LONGEST_GAP_NANOS;
 
     S3Reads(S3Client client) {
         this.client = client;
@@ -94,7 +88,7 @@ final class S3Reads {
     }
 
     Optional<ObjectEnd> end(S3Address object, String location, int bytes) {
-        return outlastingThrottling(object, location, () -> {
+        return S3Errors.read(object, location, () -> {
             try {
                 return client.getObject(
                         get -> get.bucket(object.bucket()).key(object.key()).range("bytes=-" + bytes),
@@ -124,7 +118,7 @@ final class S3Reads {
     }
 
     Optional<ObjectInfo> stat(S3Address object, String location) {
-        return outlastingThrottling(object, location, () -> {
+        return S3Errors.read(object, location, () -> {
             // Each read and commit looks for an object of the log that is absent, which only a GET can tell.
             if (LOG_FOLDERS.stream().anyMatch(location::startsWith)) {
                 return statByGet(object, location);
@@ -166,33 +160,6 @@ final class S3Reads {
         } catch (S3Exception e) {
             return S3Errors.hasCode(e, "NoSuchKey");
         }
-    }
-
-    /**
-     * A take-in reads all its files or none, and a few of many thousands are sure to use up their attempts at a prefix's limit.
-     * While other reads get through, that is a queue and no outage, so they try again.
-     */
-    private <T> T outlastingThrottling(S3Address object, String location, Supplier<T> read) {
-        return S3Errors.read(object, location, () -> {
-            long start = System.nanoTime();
-            while (true) {
-                try {
-                    T result = read.get();
-                    lastAnswerNanos = System.nanoTime();
-                    return result;
-                } catch (S3Exception e) {
-                    // The reply to a HEAD has no error code, so the status must do.
-                    boolean queued = e.statusCode() == SERVICE_UNAVAILABLE
-                            && System.nanoTime() - lastAnswerNanos < LONGEST_GAP_NANOS;
-                    if (!queued) {
-                        throw e;
-                    }
-                    if (!Locations.isUri(location) || System.nanoTime() - start > LONGEST_QUEUE_NANOS) {
-                        throw S3Errors.ofQueuedRead(object, location, e);
-                    }
-                }
-            }
-        });
     }
 
     private HeadObjectResponse head(S3Address object, String location) {
@@ -256,7 +223,7 @@ final class S3Reads {
             @Nullable Slice slice,
             ResponseTransformer<GetObjectResponse, T> consumer) {
         String range = slice == null ? null : rangeOf(slice);
-        return outlastingThrottling(object, location, () -> {
+        return S3Errors.read(object, location, () -> {
             try {
                 return client.getObject(
                         get -> get.bucket(object.bucket()).key(object.key()).range(range), consumer);

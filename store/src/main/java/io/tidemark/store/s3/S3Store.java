@@ -13,6 +13,7 @@ import io.tidemark.store.ReadChecks;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Unfinished;
 import io.tidemark.store.Upload;
+import io.tidemark.store.gate.Gates;
 import java.net.URI;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -52,8 +53,9 @@ public final class S3Store implements ObjectStore {
     private final S3Endpoint endpoint;
     private final Optional<String> remoteHost;
     private final ServiceKind kind;
-    private final S3Client client;
-    private final S3Reads reads;
+    private final GatedClient client;
+    private final S3Reads ownReads;
+    private final S3Reads readsInPlace;
 
     public S3Store(S3Address root) {
         this(root, client -> {});
@@ -64,8 +66,9 @@ public final class S3Store implements ObjectStore {
         this.root = root.asFolder();
         this.endpoint = S3Endpoint.of(root.endpoint());
         this.kind = new ServiceKind(endpoint);
-        this.client = S3Clients.create(root, endpoint, kind, identity);
-        this.reads = new S3Reads(client);
+        this.client = S3Clients.create(this.root, endpoint, kind, identity);
+        this.ownReads = new S3Reads(client);
+        this.readsInPlace = new S3Reads(client.patient());
         Optional<String> host = Optional.ofNullable(endpoint.uri()).map(URI::getHost);
         this.remoteHost =
                 host.isEmpty() ? Optional.of("s3://" + root.bucket()) : host.filter(name -> !Loopback.isHost(name));
@@ -88,13 +91,13 @@ public final class S3Store implements ObjectStore {
 
     @Override
     public byte[] get(String location) {
-        return reads.get(readable(location), location);
+        return readsOf(location).get(readable(location), location);
     }
 
     @Override
     public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
         ReadChecks.requireValid(slice, target, targetOffset);
-        reads.read(readable(slice.location()), slice, etag, target, targetOffset);
+        readsOf(slice.location()).read(readable(slice.location()), slice, etag, target, targetOffset);
     }
 
     @Override
@@ -167,12 +170,14 @@ public final class S3Store implements ObjectStore {
     @Override
     public Optional<ObjectEnd> readEnd(String location, int bytes) {
         S3Address object = readable(location);
-        return object.equals(object.asFolder()) ? Optional.empty() : reads.end(object, location, bytes);
+        return object.equals(object.asFolder())
+                ? Optional.empty()
+                : readsOf(location).end(object, location, bytes);
     }
 
     @Override
     public Optional<Instant> modifiedAt(String location) {
-        return reads.headers(readable(location), location).map(HeadObjectResponse::lastModified);
+        return readsOf(location).headers(readable(location), location).map(HeadObjectResponse::lastModified);
     }
 
     @Override
@@ -183,7 +188,9 @@ public final class S3Store implements ObjectStore {
     @Override
     public Optional<ObjectInfo> stat(String location) {
         S3Address object = readable(location);
-        return object.equals(object.asFolder()) ? Optional.empty() : reads.stat(object, location);
+        return object.equals(object.asFolder())
+                ? Optional.empty()
+                : readsOf(location).stat(object, location);
     }
 
     @Override
@@ -193,7 +200,8 @@ public final class S3Store implements ObjectStore {
 
     @Override
     public Optional<String> arrivalOf(String location) {
-        return reads.headers(own(location), location)
+        return readsOf(location)
+                .headers(own(location), location)
                 // Replication keeps the time.
                 .map(head ->
                         head.lastModified() + ("REPLICA".equals(head.replicationStatusAsString()) ? " replica" : ""));
@@ -291,6 +299,16 @@ public final class S3Store implements ObjectStore {
     }
 
     @Override
+    public Optional<Gates> gates() {
+        return Optional.of(Gates.OF_PROCESS);
+    }
+
+    @Override
+    public boolean hasSpareRoom(String location) {
+        return client.hasSpareRoom(Locations.isUri(location) ? S3Address.ofFile(location) : below(location));
+    }
+
+    @Override
     public String uriOf(String location) {
         return Locations.isUri(location) ? location : below(location).location();
     }
@@ -298,6 +316,10 @@ public final class S3Store implements ObjectStore {
     @Override
     public void close() {
         client.close();
+    }
+
+    private S3Reads readsOf(String location) {
+        return Locations.isUri(location) ? readsInPlace : ownReads;
     }
 
     private S3Address own(String key) {

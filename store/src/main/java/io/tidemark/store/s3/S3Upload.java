@@ -1,6 +1,7 @@
 package io.tidemark.store.s3;
 
 import io.tidemark.core.Buffers;
+import io.tidemark.core.Errand;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.Upload;
@@ -125,7 +126,7 @@ final class S3Upload extends Upload {
         Payload payload = new Payload(buffer, filled);
         buffer = new byte[0];
         filled = 0;
-        parts.add(CompletableFuture.supplyAsync(() -> upload(id, number, payload), SENDERS));
+        parts.add(CompletableFuture.supplyAsync(Errand.handOn(() -> upload(id, number, payload)), SENDERS));
     }
 
     private CompletedPart upload(String id, int number, Payload payload) {
@@ -135,6 +136,7 @@ final class S3Upload extends Upload {
                                 .key(object.key())
                                 .uploadId(id)
                                 .partNumber(number)
+                                .contentLength((long) payload.length())
                                 .checksumCRC32C(checksum),
                         payload.body())
                 .eTag();

@@ -1,7 +1,9 @@
 package io.tidemark.store.wrapper;
 
+import io.tidemark.core.Errand;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.Urgency;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.util.List;
@@ -21,12 +23,15 @@ public final class DoubledStore extends RepeatingStore {
 
     private static final int BYTES_OF_A_COMMITS_RANGE = 64 << 10;
 
+    private final Urgency urgency;
     private final int mostReads;
     private final int mostBytesOfARange;
     private final AtomicInteger reads = new AtomicInteger();
 
-    private DoubledStore(ObjectStore inner, Scheduler scheduler, int mostReads, int mostBytesOfARange) {
+    private DoubledStore(
+            ObjectStore inner, Scheduler scheduler, Urgency urgency, int mostReads, int mostBytesOfARange) {
         super(inner, scheduler);
+        this.urgency = urgency;
         this.mostReads = mostReads;
         this.mostBytesOfARange = mostBytesOfARange;
     }
@@ -34,12 +39,14 @@ public final class DoubledStore extends RepeatingStore {
     public static ObjectStore ifDistant(ObjectStore store, Scheduler scheduler) {
         return store.distance().near()
                 ? store
-                : new DoubledStore(store, scheduler, READS_OF_A_COMMIT, BYTES_OF_A_COMMITS_RANGE);
+                : new DoubledStore(store, scheduler, Urgency.COMMIT, READS_OF_A_COMMIT, BYTES_OF_A_COMMITS_RANGE);
     }
 
     /** For work that reads whole columns of small files. */
     public static ObjectStore ifDistant(ObjectStore store, Scheduler scheduler, int mostReads) {
-        return store.distance().near() ? store : new DoubledStore(store, scheduler, mostReads, SMALL_READ_BYTES);
+        return store.distance().near()
+                ? store
+                : new DoubledStore(store, scheduler, Urgency.READ, mostReads, SMALL_READ_BYTES);
     }
 
     @Override
@@ -56,6 +63,10 @@ public final class DoubledStore extends RepeatingStore {
         if (reads.incrementAndGet() > mostReads) {
             return request.get();
         }
+        return scheduler.on(Errand.of(urgency), () -> mayCopy(location) ? twice(request) : request.get());
+    }
+
+    private <T> T twice(Supplier<T> request) {
         AtomicBoolean answered = new AtomicBoolean();
         // On busy cores one copy can end before the other has begun.
         Supplier<T> unlessAnswered = () -> {
@@ -65,7 +76,8 @@ public final class DoubledStore extends RepeatingStore {
             return request.get();
         };
         try {
-            return firstOf(List.of(scheduler.fork(unlessAnswered), scheduler.fork(unlessAnswered)), copy -> {});
+            return firstOf(
+                    List.of(scheduler.fork(unlessAnswered), scheduler.fork(asSpare(unlessAnswered))), copy -> {});
         } finally {
             answered.set(true);
         }

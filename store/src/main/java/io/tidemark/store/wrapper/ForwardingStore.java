@@ -11,6 +11,7 @@ import io.tidemark.store.OldVersion;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Unfinished;
 import io.tidemark.store.Upload;
+import io.tidemark.store.gate.Gates;
 import io.tidemark.store.health.StoreHealth;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -197,6 +198,16 @@ public abstract class ForwardingStore implements ObjectStore {
     @Override
     public void ping(String location) {
         run(RequestKind.STAT, 0, () -> holder(location).ping(location));
+    }
+
+    @Override
+    public Optional<Gates> gates() {
+        return inner.gates();
+    }
+
+    @Override
+    public boolean hasSpareRoom(String location) {
+        return inner.hasSpareRoom(location);
     }
 
     @Override

@@ -205,16 +205,26 @@ public final class HedgedStore extends RepeatingStore {
             return scheduler.blocking(request);
         }
         List<CompletableFuture<T>> copies = new ArrayList<>(List.of(send(request)));
-        delay.learn(scheduler.awaitDone(copies.get(0), delay.get()));
-        CompletableFuture<T> earliest = copies.get(0);
-        while (!earliest.isDone() && copies.size() < delay.mostCopies() && inFlight.get() < MOST_IN_FLIGHT) {
-            copies.add(send(request));
-            earliest = earliest.applyToEither(copies.get(copies.size() - 1), answer -> answer);
-            scheduler.awaitDone(earliest, delay.get());
+        boolean inTime = scheduler.awaitWhileWanted(copies.get(0), delay.get());
+        if (inTime || mayCopy(location)) {
+            delay.learn(inTime);
         }
-        if (!earliest.isDone() && locked.mayInclude(location) && !scheduler.awaitDone(earliest, LockedNames.OVERDUE)) {
+        CompletableFuture<T> earliest = copies.get(0);
+        while (!earliest.isDone()
+                && copies.size() < delay.mostCopies()
+                && inFlight.get() < MOST_IN_FLIGHT
+                && mayCopy(location)) {
+            copies.add(send(asSpare(request)));
+            earliest = earliest.applyToEither(copies.get(copies.size() - 1), answer -> answer);
+            scheduler.awaitWhileWanted(earliest, delay.get());
+        }
+        if (!earliest.isDone()
+                && locked.mayInclude(location)
+                && !scheduler.awaitWhileWanted(earliest, LockedNames.OVERDUE)) {
             locked.suspect(location, earliest);
-            copies.add(send(request));
+            if (mayCopy(location)) {
+                copies.add(send(asSpare(request)));
+            }
         }
         return firstOf(copies, copy -> patience.awaitDone(location, copy, () -> health().failIfAway(location)));
     }

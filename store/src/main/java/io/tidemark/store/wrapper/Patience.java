@@ -32,14 +32,14 @@ final class Patience {
     void admit(String location) {
         for (int looks = 0; isSilent(location, looks) && !takesTurn(); looks++) {
             store.health().failIfAway(location);
-            scheduler.sleep(BETWEEN_LOOKS);
+            scheduler.backOff(BETWEEN_LOOKS);
         }
     }
 
     /** @param check may end the wait sooner by throwing */
     void awaitDone(String location, CompletableFuture<?> request, Runnable check) {
         int looks = 0;
-        while (!scheduler.awaitDone(request, BETWEEN_LOOKS)) {
+        while (!scheduler.awaitWhileWanted(request, BETWEEN_LOOKS)) {
             check.run();
             looks = isSilent(location, looks) ? looks + 1 : 0;
         }

@@ -1,5 +1,7 @@
 package io.tidemark.store.wrapper;
 
+import io.tidemark.core.Deadline;
+import io.tidemark.core.Errand;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
@@ -60,6 +62,16 @@ public abstract class RepeatingStore extends ForwardingStore {
         return repeated(location, () -> inner.stat(location));
     }
 
+    /** The gate lets a refusal end such a request, since the first copy goes on. */
+    final <T> Supplier<T> asSpare(Supplier<T> request) {
+        return () -> scheduler.on(Errand.current().asSpare(), request);
+    }
+
+    /** A copy gets no copy of its own. */
+    final boolean mayCopy(String location) {
+        return !Errand.current().spare() && inner.hasSpareRoom(location);
+    }
+
     /** A copy that gets no answer leaves it to another. {@code limit} may end each wait by throwing. */
     final <T> T firstOf(List<CompletableFuture<T>> copies, Consumer<CompletableFuture<T>> limit) {
         CompletableFuture<T> earliest = copies.stream()
@@ -67,9 +79,9 @@ public abstract class RepeatingStore extends ForwardingStore {
                 .orElseThrow();
         limit.accept(earliest);
         try {
-            return scheduler.await(earliest);
+            return scheduler.awaitWhileWanted(earliest);
         } catch (TidemarkException e) {
-            if (e.code() != ErrorCode.UNAVAILABLE) {
+            if (e.code() != ErrorCode.UNAVAILABLE || e instanceof Deadline.Passed) {
                 throw e;
             }
             CompletableFuture<T> other = copies.stream()
@@ -77,7 +89,7 @@ public abstract class RepeatingStore extends ForwardingStore {
                     .findFirst()
                     .orElseThrow(() -> e);
             limit.accept(other);
-            return scheduler.await(other);
+            return scheduler.awaitWhileWanted(other);
         }
     }
 }

@@ -2,18 +2,17 @@ package io.tidemark.engine.cluster.worker;
 
 import io.micrometer.core.instrument.Gauge;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.Urgency;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.dispatch.TaskBoard;
-import io.tidemark.engine.isolation.LimitedStore;
-import io.tidemark.engine.isolation.PacedStore;
-import io.tidemark.engine.isolation.WorkerLimits;
+import io.tidemark.engine.isolation.LaneStore;
 import io.tidemark.engine.isolation.YieldingScheduler;
 import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.gate.Gates;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
 /** What a worker's tasks run with, which keeps them out of the way of the commits of all its servers. */
@@ -29,7 +28,7 @@ final class Lanes {
     private final Scheduler forTasks;
     private final YieldingScheduler standstill;
     private final YieldingScheduler standstillOfBuilds;
-    private final WorkerLimits limits;
+    private final Gates gates;
     private final NodeContext quick;
     private final NodeContext read;
     private final NodeContext upkeep;
@@ -40,16 +39,17 @@ final class Lanes {
         this.forTasks = forTasks;
         standstill = new YieldingScheduler(forTasks, MOST_STANDSTILL_OF_UPKEEP);
         standstillOfBuilds = new YieldingScheduler(forTasks, MOST_STANDSTILL_OF_BUILDS);
-        limits = new WorkerLimits(node.scheduler(), node.store(), slots);
+        gates = node.store().gates().orElseGet(() -> new Gates(node.scheduler()));
+        gates.setSlots(slots);
         behindUntilNanos = standstill.nanoTime();
-        quick = node.with(
-                standstill, new LimitedStore(node.store(), standstill, limits, Lane.QUICK, this::upkeepIsBehind));
+        quick = node.with(standstill, ofUpkeep(node.store(), Urgency.SETTLING));
         read = node.with(
                 node.scheduler(),
-                cached.apply(new LimitedStore(node.store(), node.scheduler(), limits, Lane.READ, () -> true)));
-        upkeep = inSlots(node, standstill, Lane.UPKEEP, this::upkeepIsBehind);
-        build = inSlots(node, standstillOfBuilds, Lane.BUILD, () -> false);
-        Gauge.builder("tidemark.store.limit", limits::least).register(node.metrics());
+                cached.apply(new LaneStore(node.store(), node.scheduler(), gates, () -> Urgency.AWAITED)));
+        upkeep = node.with(standstill, ofUpkeep(node.store(), Urgency.UPKEEP));
+        build = node.with(
+                standstillOfBuilds, new LaneStore(node.store(), standstillOfBuilds, gates, () -> Urgency.BUILD));
+        Gauge.builder("tidemark.store.limit", gates::leastLimit).register(node.metrics());
     }
 
     /** Reads are turned away if upkeep falls far behind, so a busy machine must not starve it then. */
@@ -65,7 +65,7 @@ final class Lanes {
             standstillOfBuilds.set(server, Duration.ofNanos(reply.standstillNanos()));
         }
         if (reply.rooms() != null) {
-            limits.heed(server, reply.rooms());
+            gates.heed(server, reply.rooms());
         }
         if (reply.upkeepIsBehind()) {
             behindUntilNanos = standstill.nanoTime() + BEHIND_MEMORY_NANOS;
@@ -81,9 +81,8 @@ final class Lanes {
         };
     }
 
-    private NodeContext inSlots(NodeContext node, Scheduler yielding, Lane lane, BooleanSupplier urgent) {
-        return node.with(
-                yielding, new PacedStore(new LimitedStore(node.store(), yielding, limits, lane, urgent), yielding));
+    private ObjectStore ofUpkeep(ObjectStore store, Urgency usual) {
+        return new LaneStore(store, standstill, gates, () -> upkeepIsBehind() ? Urgency.AWAITED : usual);
     }
 
     private boolean upkeepIsBehind() {

@@ -1,4 +1,4 @@
-package io.tidemark.engine.isolation;
+package io.tidemark.store.gate;
 
 /**
  * What a server tells its workers of the queue at one endpoint.

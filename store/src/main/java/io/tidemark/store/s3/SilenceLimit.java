@@ -20,7 +20,7 @@ import software.amazon.awssdk.http.SdkHttpClient;
  * The only way to a bucket. It breaks off every request once the store has been asked for ten seconds and has answered nothing.
  * One long request is no silence, so it sends pings when in doubt. Time is counted in ticks, so that a pause of this process is none either.
  */
-final class Deadline implements SdkHttpClient {
+final class SilenceLimit implements SdkHttpClient {
     private static final Duration TICK = Duration.ofMillis(500);
     private static final int TICKS_UNTIL_DOUBT = 4;
     private static final int TICKS_UNTIL_SILENT = 20;
@@ -50,7 +50,7 @@ final class Deadline implements SdkHttpClient {
     private final AtomicBoolean ticking = new AtomicBoolean();
 
     /** @param ping makes a small request through this client, on the calling thread */
-    Deadline(SdkHttpClient http, Scheduler scheduler, Runnable ping) {
+    SilenceLimit(SdkHttpClient http, Scheduler scheduler, Runnable ping) {
         this.http = http;
         this.scheduler = scheduler;
         this.ping = ping;
