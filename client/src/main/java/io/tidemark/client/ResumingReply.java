@@ -115,6 +115,9 @@ final class ResumingReply extends InputStream {
             throw new IOException("The reply was closed");
         }
         for (int tries = 1; ; tries++) {
+            if (tries == MOST_TRIES_AT_ONE_PLACE) {
+                reply.keepToItsServer();
+            }
             try {
                 int count = rows.read(target, offset, length);
                 if (count > 0) {

@@ -21,6 +21,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -94,6 +97,35 @@ class FailoverTest {
         assertThat(frozen.bodies).hasSize(1);
         // A server that has no rival gets 10 s.
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(9));
+    }
+
+    @Test
+    void aReadEndsThoughEachServerIsTooBusyForProbesWhileItWorksOnIt() throws IOException {
+        AtomicInteger busyPort = new AtomicInteger();
+        AtomicReference<CountDownLatch> missed = new AtomicReference<>();
+        HttpHandler rows = exchange -> {
+            CountDownLatch probes = new CountDownLatch(3);
+            missed.set(probes);
+            busyPort.set(exchange.getLocalAddress().getPort());
+            FakeServer.send(exchange, 200, ROWS_START + "{\"a\":1},");
+            try (exchange) {
+                probes.await();
+                exchange.getResponseBody().write("{\"a\":2}],\"stats\":{}}".getBytes(StandardCharsets.UTF_8));
+            } catch (InterruptedException closed) {
+                Thread.currentThread().interrupt();
+            }
+        };
+        List<FakeServer> servers = List.of(server(rows), server(rows));
+        servers.forEach(server -> server.health = exchange -> {
+            if (busyPort.get() == server.url().getPort()) {
+                missed.get().countDown();
+                FakeServer.freezeAfter("{").handle(exchange);
+            }
+            reply(200, "{}").handle(exchange);
+        });
+
+        assertThat(table(servers.get(0).url(), servers.get(1).url()).scan().toList())
+                .containsExactly(new Object[] {1L}, new Object[] {2L});
     }
 
     @Test

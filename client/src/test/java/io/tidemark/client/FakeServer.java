@@ -87,7 +87,7 @@ final class FakeServer implements AutoCloseable {
         };
     }
 
-    private static void send(HttpExchange exchange, int status, String json) throws IOException {
+    static void send(HttpExchange exchange, int status, String json) throws IOException {
         exchange.getResponseHeaders().add("Content-Type", "application/json");
         exchange.getResponseHeaders().add("Tidemark-Instant", "7");
         exchange.sendResponseHeaders(status, 0);

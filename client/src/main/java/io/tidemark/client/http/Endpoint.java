@@ -21,6 +21,7 @@ final class Endpoint {
     private volatile long probedNanos = System.nanoTime() - PROBE_GAP_NANOS;
     private volatile long aliveNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
     private volatile boolean silent;
+    private volatile boolean missedProbe;
     private volatile @Nullable Long unansweredNanos;
 
     Endpoint(Connections http, URI url) {
@@ -39,6 +40,11 @@ final class Endpoint {
     /** Whether the last attempt to reach it failed. */
     boolean silent() {
         return silent;
+    }
+
+    /** One call may fail, or be given up early, while the others on that server are doing well. */
+    boolean missedProbe() {
+        return missedProbe;
     }
 
     boolean aliveSince(long nanos) {
@@ -77,6 +83,7 @@ final class Endpoint {
             probedNanos = System.nanoTime();
             unansweredNanos = null;
             silent = !answered;
+            missedProbe = !answered;
             probing.set(false);
         }
     }

@@ -42,6 +42,7 @@ public final class Reply extends InputStream {
     private @Nullable ClassicHttpResponse head;
     private InputStream body = InputStream.nullInputStream();
     private volatile boolean ended;
+    private volatile boolean mayMove = true;
 
     Reply(Connections connections, HttpUriRequestBase request, Watch watch) {
         this.connections = connections;
@@ -107,6 +108,15 @@ public final class Reply extends InputStream {
 
     boolean isJson() {
         return header("Content-Type").flatMap(MediaType::find).equals(Optional.of(MediaType.JSON));
+    }
+
+    /** It will not be asked for again, so its body is not given up just because another server is prompter. */
+    public void keepToItsServer() {
+        mayMove = false;
+    }
+
+    boolean mayMove() {
+        return mayMove;
     }
 
     void watchWith(Watch next) {

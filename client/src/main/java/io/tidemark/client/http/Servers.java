@@ -157,7 +157,7 @@ public final class Servers {
             reply.watchWith(since -> {
                 checkSilence(server, since, STREAM_SILENCE);
                 // Another server must send everything again, so a reply that has run for long is given more time.
-                if (System.nanoTime() - since >= (since - start) / WORK_PER_WAIT) {
+                if (reply.mayMove() && System.nanoTime() - since >= (since - start) / WORK_PER_WAIT) {
                     leaveIfOnlyOthersAnswer(server, since);
                 }
                 ticket.check(since, patience);
@@ -209,7 +209,7 @@ public final class Servers {
     }
 
     private void leaveIfOnlyOthersAnswer(Endpoint server, long sinceNanos) throws IOException {
-        if (server.silent()) {
+        if (server.missedProbe()) {
             for (Endpoint other : endpoints) {
                 other.probe();
                 if (other != server && !other.silent() && other.aliveSince(sinceNanos)) {
