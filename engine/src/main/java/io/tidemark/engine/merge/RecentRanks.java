@@ -4,10 +4,14 @@ import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.format.schema.Rank;
 import io.tidemark.timeline.state.Marker;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +27,14 @@ final class RecentRanks implements AutoCloseable {
     private static final int LEAST_SLOTS = 4;
     private static final int WORDS = 3;
     private static final int KEYS_FETCHED_AHEAD = 128;
+
+    private interface Turn extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    /** It is fair, since a monitor would let work that goes step by step keep a commit waiting for all its steps. */
+    private final Lock lock = new ReentrantLock(true);
 
     private final Heap.Claim memory;
     private final @Nullable Shard[] shards;
@@ -56,25 +68,27 @@ final class RecentRanks implements AutoCloseable {
      * Sets the rank of each key's live row, where that makes a difference to its writes. Notes the keys of which only the table
      * can tell.
      */
-    synchronized void recall(CommitWrites writes, int fromKey, int toKey, long[] rows, BitSet unknown) {
-        DigestTable keys = writes.keys();
-        int fetchedTo = fromKey;
-        for (int key = fromKey; key < toKey; key++) {
-            long unaffected = writes.unaffectedByRowsUpTo(key);
-            if (unaffected >= Math.max(unseen, highestNoted)) {
-                continue;
-            }
-            if (key >= fetchedTo) {
-                fetchedTo = fetchAhead(keys, key, toKey);
-            }
-            Shard shard = shardOf(keys.high(key));
-            int slot = shard.slotOf(keys.high(key), keys.low(key));
-            long bound = boundAt(shard, slot);
-            if (bound > unaffected) {
-                if (shard.exact.get(slot)) {
-                    rows[key] = bound;
-                } else {
-                    unknown.set(key);
+    void recall(CommitWrites writes, int fromKey, int toKey, long[] rows, BitSet unknown) {
+        try (var _ = turn()) {
+            DigestTable keys = writes.keys();
+            int fetchedTo = fromKey;
+            for (int key = fromKey; key < toKey; key++) {
+                long unaffected = writes.unaffectedByRowsUpTo(key);
+                if (unaffected >= Math.max(unseen, highestNoted)) {
+                    continue;
+                }
+                if (key >= fetchedTo) {
+                    fetchedTo = fetchAhead(keys, key, toKey);
+                }
+                Shard shard = shardOf(keys.high(key));
+                int slot = shard.slotOf(keys.high(key), keys.low(key));
+                long bound = boundAt(shard, slot);
+                if (bound > unaffected) {
+                    if (shard.exact.get(slot)) {
+                        rows[key] = bound;
+                    } else {
+                        unknown.set(key);
+                    }
                 }
             }
         }
@@ -99,90 +113,113 @@ final class RecentRanks implements AutoCloseable {
     }
 
     /** Tells it of rows from before its term, which may have been replaced since. */
-    synchronized void noteBounds(List<Marker> rows) {
-        for (Marker row : closed ? List.<Marker>of() : rows) {
-            Shard shard = shardWithRoom(row.high());
-            int slot = shard.slotOf(row.high(), row.low());
-            if (!shard.exact.get(slot) && (!shard.has(slot) || shard.rank(slot) < row.rank())) {
-                shard.put(row.high(), row.low(), row.rank(), false);
-                highestNoted = Math.max(highestNoted, row.rank());
+    void noteBounds(List<Marker> rows) {
+        try (var _ = turn()) {
+            for (Marker row : closed ? List.<Marker>of() : rows) {
+                Shard shard = shardWithRoom(row.high());
+                int slot = shard.slotOf(row.high(), row.low());
+                if (!shard.exact.get(slot) && (!shard.has(slot) || shard.rank(slot) < row.rank())) {
+                    shard.put(row.high(), row.low(), row.rank(), false);
+                    highestNoted = Math.max(highestNoted, row.rank());
+                }
             }
         }
     }
 
     /** Once it has the bounds of all rows from before its term that are above this rank. */
-    synchronized void lowerUnseenTo(long rank) {
-        unseen = hasForgotten ? unseen : Math.min(unseen, rank);
+    void lowerUnseenTo(long rank) {
+        try (var _ = turn()) {
+            unseen = hasForgotten ? unseen : Math.min(unseen, rank);
+        }
     }
 
     /** Adds about so many of the highest entries to the list, and returns a bound for all other rows. */
     long highest(int count, List<Marker> found) {
-        long floor;
-        synchronized (this) {
-            floor = unseen;
-        }
+        long floor = Rank.LEAST;
         for (int number = 0; number < shards.length; number++) {
-            floor = Math.max(floor, highestOf(number, Math.ceilDiv(count, shards.length), found));
+            List<Marker> above = new ArrayList<>();
+            floor = collect(number, floor, above);
+            above.sort(Comparator.comparingLong(Marker::rank).reversed());
+            int share = Math.min(above.size(), Math.ceilDiv(count, shards.length));
+            floor = share < above.size() ? Math.max(floor, above.get(share).rank()) : floor;
+            found.addAll(above.subList(0, share));
         }
         long bound = floor;
         found.removeIf(entry -> entry.rank() <= bound);
         return bound;
     }
 
-    private synchronized long highestOf(int number, int count, List<Marker> found) {
-        if (!(shards[number] instanceof Shard shard)) {
-            return unseen;
+    /** Adds a shard's entries that lie above the floor, which after the first shard are few. Returns the floor as it has raised it. */
+    private long collect(int number, long floor, List<Marker> above) {
+        try (var _ = turn()) {
+            long bound = Math.max(floor, unseen);
+            if (shards[number] instanceof Shard shard) {
+                bound = Math.max(bound, shard.floor);
+                for (int slot = 0; slot < shard.slots(); slot++) {
+                    if (shard.rank(slot) > bound && shard.has(slot)) {
+                        if (withholdsBounds && !shard.exact.get(slot)) {
+                            bound = shard.rank(slot);
+                        } else {
+                            above.add(shard.entry(slot));
+                        }
+                    }
+                }
+            }
+            return bound;
         }
-        long[] ranks = shard.filledSlots().mapToLong(shard::rank).sorted().toArray();
-        long floor = Math.max(
-                Math.max(unseen, shard.floor), ranks.length > count ? ranks[ranks.length - count - 1] : Rank.LEAST);
-        long bound = shard.filledSlots()
-                .filter(slot -> withholdsBounds && !shard.exact.get(slot))
-                .mapToLong(shard::rank)
-                .reduce(floor, Math::max);
-        shard.filledSlots()
-                .filter(slot -> shard.rank(slot) > bound)
-                .mapToObj(shard::entry)
-                .forEach(found::add);
-        return bound;
     }
 
     /** Takes the ranks that a commit has left for those of these keys that it wrote. */
-    synchronized void note(DigestTable keys, int fromKey, int toKey, BitSet written, long[] rows) {
-        int fetchedTo = fromKey;
-        for (int key = fromKey; key < toKey && !closed; key++) {
-            if (written.get(key)) {
-                if (key >= fetchedTo) {
-                    fetchedTo = fetchAhead(keys, key, toKey);
+    void note(DigestTable keys, int fromKey, int toKey, BitSet written, long[] rows) {
+        try (var _ = turn()) {
+            int fetchedTo = fromKey;
+            for (int key = fromKey; key < toKey && !closed; key++) {
+                if (written.get(key)) {
+                    if (key >= fetchedTo) {
+                        fetchedTo = fetchAhead(keys, key, toKey);
+                    }
+                    highestNoted = Math.max(highestNoted, rows[key]);
+                    shardWithRoom(keys.high(key)).put(keys.high(key), keys.low(key), rows[key], true);
                 }
-                highestNoted = Math.max(highestNoted, rows[key]);
-                shardWithRoom(keys.high(key)).put(keys.high(key), keys.low(key), rows[key], true);
             }
         }
     }
 
     /** Any row may have been deleted, so its rank is only a bound from now on. */
-    synchronized void doubt() {
-        withholdBounds();
-        Arrays.stream(shards).filter(Objects::nonNull).forEach(shard -> shard.exact.clear());
+    void doubt() {
+        try (var _ = turn()) {
+            withholdBounds();
+            Arrays.stream(shards).filter(Objects::nonNull).forEach(shard -> shard.exact.clear());
+        }
     }
 
     /** From now on {@link #highest} lists only the keys of rows that it knows to be live. */
-    synchronized void withholdBounds() {
-        withholdsBounds = true;
+    void withholdBounds() {
+        try (var _ = turn()) {
+            withholdsBounds = true;
+        }
     }
 
-    synchronized void forget(long greatest) {
-        Arrays.fill(shards, null);
-        memory.close();
-        unseen = greatest;
-        hasForgotten = true;
+    void forget(long greatest) {
+        try (var _ = turn()) {
+            Arrays.fill(shards, null);
+            memory.close();
+            unseen = greatest;
+            hasForgotten = true;
+        }
     }
 
     @Override
-    public synchronized void close() {
-        closed = true;
-        forget(Long.MAX_VALUE);
+    public void close() {
+        try (var _ = turn()) {
+            closed = true;
+            forget(Long.MAX_VALUE);
+        }
+    }
+
+    private Turn turn() {
+        lock.lock();
+        return lock::unlock;
     }
 
     private Shard shardOf(long high) {
