@@ -4,15 +4,20 @@ import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Envelope;
+import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.format.part.PartKind;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
+import io.tidemark.simulation.world.World;
 import io.tidemark.store.ObjectInfo;
+import io.tidemark.timeline.state.Retention;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -22,6 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A put of a log by terms stalls on its way, and lands much later. */
 class StalledPutTest {
+    private static final Schema SCHEMA = Story.schema(List.of(), "id int", "tag string");
+
     @Test
     void aSlotAndItsTwinHoldNoCommitForASecond() {
         tell(story -> {
@@ -67,6 +74,32 @@ class StalledPutTest {
             second.process().resume();
             put.release();
             story.outcomeOf(commit(story, second, 3));
+        });
+    }
+
+    @Test
+    void aServerThatIsFrozenAsItWakesATableHoldsNoCommitForThreeSeconds() {
+        Settings resting =
+                Settings.DEFAULT.with(Map.of("open_tables", "1", "idle_millis", "1000", "upkeep_millis", "12000"));
+        Cluster cluster = new Cluster(new World(1, null), SCHEMA, Retention.DEFAULT, resting);
+        cluster.makeNodesQuick();
+        Story.tell(cluster, 2, story -> {
+            story.write(row(1, "a"));
+            story.await("a rest", () -> story.state().leader().asleep());
+            story.client.process().sleep(Duration.ofSeconds(2));
+            Hold put = story.hold(call -> call.writes() && call.subject().contains("@agenda/0000000000000-"));
+            commit(story, story.cluster.servers().getFirst(), 2);
+            Machine frozen = story.cluster.machine(
+                    put.awaitCaught(story.client.process()).from());
+            frozen.process().pause();
+            lock(story, put);
+            Machine other = story.cluster.servers().stream()
+                    .filter(server -> !server.equals(frozen))
+                    .findFirst()
+                    .orElseThrow();
+
+            assertThat(endsWithin(story, commit(story, other, 3), 3)).isTrue();
+            frozen.process().resume();
         });
     }
 
@@ -125,7 +158,7 @@ class StalledPutTest {
     }
 
     private static void tell(Consumer<Story> script) {
-        Cluster cluster = Story.ofQuickNodes(1, Story.schema(List.of(), "id int", "tag string"));
+        Cluster cluster = Story.ofQuickNodes(1, SCHEMA);
         Story.tell(cluster, 3, story -> {
             story.write(row(1, "a"));
             story.cluster

@@ -120,6 +120,23 @@ class TermsTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 180"})
+    void slowPutsOfThePastDoNotDelayATakeover(int slowSlots, int secondsSince) {
+        tell(first -> {
+            first.record("quick");
+            first.putDelay = Duration.ofSeconds(20);
+            for (int slot = 0; slot < slowSlots; slot++) {
+                first.record("slow" + slot);
+            }
+            first.putDelay = Duration.ZERO;
+            scheduler.sleep(Duration.ofSeconds(secondsSince));
+            new Server().getLostAfterTheBallot();
+
+            assertThat(timeOf(first::lead)).isLessThan(Duration.ofSeconds(1));
+        });
+    }
+
     @Test
     void aReaderDecidesALastSlotThatNobodyElseWill() {
         tell(first -> {

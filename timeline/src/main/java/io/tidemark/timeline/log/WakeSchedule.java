@@ -8,6 +8,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +57,18 @@ public final class WakeSchedule {
 
     public void add(Entry entry) {
         store.putIfAbsent(location(entry), new Envelope("TMAG", 1).seal(new byte[0]));
+    }
+
+    /**
+     * For a table that is about to be woken. Rivals put the same name, which one that stalls may have locked. An entry that is due
+     * now has a name of its own, and also keeps the table from being left alone.
+     */
+    public void addAwake(long rank, String tableId, Scheduler scheduler) {
+        AtomicBoolean first = new AtomicBoolean(true);
+        new RequestRepeater(scheduler, new CompletableFuture<>()).firstAnswer(RequestRepeater.OVERDUE, () -> {
+            add(first.getAndSet(false) ? Entry.awake(rank, tableId) : new Entry(scheduler.nowMillis(), rank, tableId));
+            return Optional.of(true);
+        });
     }
 
     public void add(Entry marked, SourceName source) {

@@ -197,7 +197,7 @@ final class TableWatch {
         if (wakeRequest.ownTurn()) {
             // Before the fence, so that whatever happens next, other servers will look after the table.
             if (announcedEpoch != leader.epoch()) {
-                host.wakeSchedule().add(WakeSchedule.Entry.awake(leader.epoch(), state.id()));
+                host.wakeSchedule().addAwake(leader.epoch(), state.id(), scheduler);
                 announcedEpoch = leader.epoch();
             }
             takeovers.watch();

@@ -46,8 +46,8 @@ public final class TermReader implements SlotReader {
     private final LossCheck losses;
     private final Scheduler scheduler;
     private final Successors successors;
-    private volatile Duration listingTime = Duration.ZERO;
-    private volatile Duration putTime = Duration.ZERO;
+    private final RequestTime listingTime;
+    private final RequestTime putTime;
 
     public TermReader(TableLog table, LogView view, LossCheck losses, Scheduler scheduler) {
         this.table = table;
@@ -57,6 +57,8 @@ public final class TermReader implements SlotReader {
         this.losses = losses;
         this.scheduler = scheduler;
         this.successors = new Successors(scheduler);
+        this.listingTime = new RequestTime(scheduler);
+        this.putTime = new RequestTime(scheduler);
     }
 
     public TermWriter writer(CompletableFuture<?> ended) {
@@ -235,7 +237,8 @@ public final class TermReader implements SlotReader {
 
     /** The last slot may have been acknowledged, or its sequencer's successor may have missed it. Its witness or that successor tells. */
     private void awaitDecision(Top top, Head known) {
-        scheduler.awaitDone(losses.askWitness(), listingTime.multipliedBy(2).plus(BETWEEN_LOOKS));
+        scheduler.awaitDone(
+                losses.askWitness(), listingTime.get().multipliedBy(2).plus(BETWEEN_LOOKS));
         if (losses.mustReach() >= top.end()) {
             return;
         }
@@ -374,22 +377,20 @@ public final class TermReader implements SlotReader {
         if (top.hasOrigin()) {
             successors.note(top);
         }
-        // One slow listing says little of the next.
-        listingTime = Collections.min(List.of(
-                scheduler.since(startNanos), listingTime.isZero() ? LONGEST_SEALING : listingTime.multipliedBy(2)));
+        listingTime.note(scheduler.since(startNanos));
         return top;
     }
 
     void notePut(Duration time) {
-        putTime = time;
+        putTime.note(time);
     }
 
     /** How long this server's last requests to the log took. */
     Duration requestTime() {
-        return Collections.max(List.of(listingTime, putTime));
+        return Collections.max(List.of(listingTime.get(), putTime.get()));
     }
 
     private boolean isQuick() {
-        return listingTime.compareTo(QUICK) < 0;
+        return listingTime.last().compareTo(QUICK) < 0;
     }
 }
