@@ -18,6 +18,7 @@ final class HashWindow {
     private int restBits;
     private int payloadBits;
     private boolean ordinalsFit;
+    private int most;
     private int size;
 
     // A record is the rest of a hash's distance, and then a payload. That is the ordinal if it fits, which it does
@@ -44,7 +45,7 @@ final class HashWindow {
         lowest = HashCuts.hash(window.from());
         Cut to = window.to();
         long span = Math.max(0, (to == null ? HashCuts.HIGHEST : HashCuts.hash(to)) - lowest);
-        int most = window.mostEntries();
+        most = window.mostEntries();
         restBits = Math.max(0, RecordSort.width(span) - Math.max(0, RecordSort.width(most) - PARTITION_SIZE_BITS));
         ordinalsFit = restBits + RecordSort.width(window.endOrdinal()) <= Long.SIZE;
         // A place always fits, as a hash leaves more spare bits than a partition's size has.
@@ -63,6 +64,9 @@ final class HashWindow {
     }
 
     void add(HashBlock block, int from, int to) {
+        if (to - from > most - size) {
+            throw new IllegalStateException("Cannot take more entries than the " + most + " that were expected");
+        }
         if (!ordinalsFit) {
             System.arraycopy(block.ordinals, from, ordinals, size, to - from);
             for (int i = from; i < to; i++) {
@@ -100,6 +104,7 @@ final class HashWindow {
             drain(count, lowest + ((long) partition << restBits), encoder);
             size -= count;
         }
+        most = 0;
     }
 
     private int gather(int partition) {

@@ -41,6 +41,7 @@ public final class RunBuilder {
         HashBlock block = new HashBlock();
         block.hashes = hashes;
         block.ordinals = LongStream.range(0, hashes.length).toArray();
+        unfinished().sorter.expect(new Window(Cut.START, null, hashes.length, hashes.length));
         unfinished().sorter.add(block, 0, hashes.length);
         rows = hashes.length;
     }

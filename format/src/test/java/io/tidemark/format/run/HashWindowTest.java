@@ -2,6 +2,8 @@ package io.tidemark.format.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.sort.RecordSort;
 import io.tidemark.format.sort.Strides;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HashWindowTest {
     private record Entry(long hash, long ordinal) {}
@@ -60,6 +63,18 @@ class HashWindowTest {
         encoder.finish();
 
         assertThat(written).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100, 20_000})
+    void hashesGiveTheSameRunAsTheirKeys(int count) {
+        KeyBatch keys = RunFixture.batch(KeyShape.SKEWED.keys(new Random(count), count));
+        RunBuilder ofKeys = new RunBuilder(Layout.HASH);
+        ofKeys.add(keys);
+        RunBuilder ofHashes = new RunBuilder(Layout.HASH);
+        ofHashes.addHashes(KeyHash.ofAll(keys));
+
+        assertThat(ofHashes.finish().bytes()).isEqualTo(ofKeys.finish().bytes());
     }
 
     private static List<Entry> entriesOf(HashBlock block) {
