@@ -44,6 +44,7 @@ public final class CustomerJob implements AutoCloseable {
     /** A read waits no longer than this for a follower. */
     private static final Duration LONGEST_CATCH_UP = Duration.ofSeconds(10);
 
+    private static final Duration LONG_EXPIRY = Duration.ofMillis(100);
     private static final int PARALLEL_LISTINGS = 8;
     private static final Duration PART_OF_A_RECOVERY = Duration.ofSeconds(15);
     private static final int PARTS_OF_A_RECOVERY = 4;
@@ -435,8 +436,13 @@ public final class CustomerJob implements AutoCloseable {
     private void keepUp(SourceTable followed) {
         long oldUntil = scheduler.nowMillis() + times.headStart().dividedBy(2).toMillis();
         while (!scheduler.awaitDone(stopping, times.upkeep())) {
+            long start = System.nanoTime();
             followed.expireBefore(Math.max(
                     oldUntil, scheduler.nowMillis() - times.sourceRetention().toMillis()));
+            Duration expiring = scheduler.since(start);
+            if (expiring.compareTo(LONG_EXPIRY) > 0) {
+                rig.console().say("The source's own expiry held its writers for %d ms", expiring.toMillis());
+            }
             followed.compact();
         }
     }
