@@ -179,6 +179,31 @@ class StreamingWriteTest extends WithJavaCatalog {
         }
     }
 
+    /** Outside upsert mode, Flink makes these files of an update and a late one, and of an update, a delete and an insert. */
+    @ParameterizedTest
+    @CsvSource({"writers, 2", "upserts, 5"})
+    void underLatestByAnUnclearChangeOfAStoredRowNeedsDeclaredUpserts(String warehouse, String live)
+            throws IOException {
+        Table created = create(Map.of("tidemark.key", "v", "tidemark.latest-by", "id"));
+        created.newAppend().appendFile(file(created, "k", 2)).commit();
+        try (RESTCatalog session = StockClients.connect(cluster.url(0), Map.of("warehouse", warehouse))) {
+            Table table = session.loadTable(TableIdentifier.of("default", name));
+            DataFile twice = file(table, "k", 5, 3);
+            RowDelta delta = delta(table)
+                    .addRows(twice)
+                    .addDeletes(positions(table, twice, 0))
+                    .addDeletes(asDeletes(table, 2, file(table, "k", 2)));
+
+            if (warehouse.equals("upserts")) {
+                delta.commit();
+            } else {
+                assertThatThrownBy(delta::commit).hasMessageContainingAll("(v=k)", "warehouse=upserts");
+            }
+
+            assertThat(cluster.scan(name)).containsExactly(List.of(live, "k"));
+        }
+    }
+
     /** Flink makes this commit of two inserts, unless it is in upsert mode. */
     @Test
     void underLatestByADeclaredUpsertThatIsLateTakesNoNewerRowOfItsCommit() throws IOException {
@@ -342,11 +367,15 @@ class StreamingWriteTest extends WithJavaCatalog {
                 table,
                 column,
                 Stream.of(values).map(value -> new Object[] {value}).toList());
+        return asDeletes(table, fieldId, file);
+    }
+
+    private static DeleteFile asDeletes(Table table, int fieldId, DataFile file) {
         return FileMetadata.deleteFileBuilder(table.spec())
                 .ofEqualityDeletes(fieldId)
                 .withPath(file.location())
                 .withFileSizeInBytes(file.fileSizeInBytes())
-                .withRecordCount(values.length)
+                .withRecordCount(file.recordCount())
                 .build();
     }
 

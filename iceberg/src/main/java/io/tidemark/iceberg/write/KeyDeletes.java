@@ -222,7 +222,8 @@ final class KeyDeletes {
     /**
      * An upsert deletes its key by equality, or by position if the commit already has a row of it. So after one equality delete
      * the older row is a late upsert, and the newer stays. A second one shows a real delete, but not where it came.
-     * A declared upsert needs no equality delete.
+     * A declared upsert needs no equality delete. One that holds whole rows is from a writer that is not in upsert mode, whose
+     * delete by position may be a real one.
      */
     private void spareUpserts() {
         if (unsuperseded.values().stream().allMatch(Deleted::last)) {
@@ -231,15 +232,23 @@ final class KeyDeletes {
         KeyEncoder encoder = new KeyEncoder(keyColumns);
         Set<ByteBuffer> upserted = new HashSet<>();
         for (DeleteFile file : ofKind(FileContent.EQUALITY_DELETES)) {
-            parquet.open(keysIn(file)).rows(keyColumns).forEachRemaining(key -> {
+            ParquetSource keys = keysIn(file);
+            boolean ofUpserts =
+                    declaredUpserts || parquet.fieldsOf(keys.location()).size() == keyColumns.size();
+            String advice = ofUpserts
+                    ? "If Flink's input has no such delete, set table.exec.sink.upsert-materialize to NONE"
+                    : "If the job only has late updates, use upsert mode or the catalog option warehouse=upserts";
+            parquet.open(keys).rows(keyColumns).forEachRemaining(key -> {
                 ByteBuffer encoded = ByteBuffer.wrap(encoder.encode(key));
-                if (unsuperseded.get(encoded) instanceof Deleted earlier && !earlier.last && !upserted.add(encoded)) {
+                if (unsuperseded.get(encoded) instanceof Deleted earlier
+                        && !earlier.last
+                        && !(ofUpserts && upserted.add(encoded))) {
                     throw Updates.refuse(
                             "tell whether the newest row of the key " + OfferedKeys.describe(keyColumns, key)
                                     + " was deleted, or only followed by an older one",
                             "under latest_by, commit a key's delete before an older row of it, or give that row a greater '"
                                     + table.schema().rankColumn().name()
-                                    + "'. If Flink's input has no such delete, set table.exec.sink.upsert-materialize to NONE");
+                                    + "'. " + advice);
                 }
             });
         }
