@@ -3,6 +3,7 @@
 After the next orderly restart and one read of a later time, the same time is `expired`, though the server was running then and
 the retention is an hour. That breaks R8, M2 and O8 (only the outage is `expired`). The control starts with a true clock.
 """
+# Fixed.
 
 import datetime
 import time

@@ -12,30 +12,40 @@ public record LostTime(long fromMillis, long toMillis) {
     /** No table reaches it but by a restore or a restart, whose instant is the microsecond of that start. */
     private static final long LEAST_RESTORED_INSTANT = 1L << 36;
 
+    private static final long NO_EVENT = -1;
+
     public static List<LostTime> in(TableState state, Restarts restarts) {
         Stream<LostTime> retained = state.history().tailMap(LEAST_RESTORED_INSTANT, true).values().stream()
                 .filter(event -> event.kind() == Event.Kind.RESTORE)
                 .flatMap(restore -> Stream.ofNullable(state.history().lowerEntry(restore.instant()))
                         .map(Map.Entry::getValue)
                         .flatMap(last -> between(last.timeMillis(), restoredBy(restore), PassedTime.recorded(state))
-                                .outsideTheRuns(restarts, restore.instant())));
+                                .outsideTheRuns(restarts, last.instant(), restore.instant())));
         long firstKnown =
                 state.history().isEmpty() ? state.horizon() : state.history().firstKey();
         return Stream.of(
-                        beforeTheFirstEvent(state).flatMap(lost -> lost.outsideTheRuns(restarts, firstKnown)),
+                        beforeTheFirstEvent(state).flatMap(lost -> lost.outsideTheRuns(restarts, NO_EVENT, firstKnown)),
                         retained,
                         notYetRecorded(state, restarts))
                 .flatMap(spans -> spans)
                 .toList();
     }
 
-    /** @param endInstant the one with which this time ends */
-    private Stream<LostTime> outsideTheRuns(Restarts restarts, long endInstant) {
+    /**
+     * @param lastInstant that of the event after which this time begins
+     * @param endInstant the one with which it ends
+     */
+    private Stream<LostTime> outsideTheRuns(Restarts restarts, long lastInstant, long endInstant) {
         List<LostTime> left = lasts() ? List.of(this) : List.of();
         for (Restart restart : restarts.all()) {
             if (endInstant < restart.belowInstant()) {
+                // After a start with a slow clock, first instants lie in the future. An event of the run still dates
+                // it.
+                long began = restart.fromInstant() <= lastInstant && lastInstant < restart.toInstant()
+                        ? Math.min(fromMillis, restart.fromMillis())
+                        : restart.fromMillis();
                 left = left.stream()
-                        .flatMap(lost -> lost.outsideTheRunBefore(restart))
+                        .flatMap(lost -> lost.outsideTheRun(began, restart.untilMillis()))
                         .toList();
             }
         }
@@ -43,12 +53,12 @@ public record LostTime(long fromMillis, long toMillis) {
     }
 
     /** A table may have been idle for long before its cluster stopped. */
-    private Stream<LostTime> outsideTheRunBefore(Restart restart) {
-        return restart.untilMillis() < restart.fromMillis()
+    private Stream<LostTime> outsideTheRun(long began, long until) {
+        return until < began
                 ? Stream.of(this)
                 : Stream.of(
-                                new LostTime(fromMillis, Math.min(toMillis, restart.fromMillis())),
-                                new LostTime(Math.max(fromMillis, restart.untilMillis() + 1), toMillis))
+                                new LostTime(fromMillis, Math.min(toMillis, began)),
+                                new LostTime(Math.max(fromMillis, until + 1), toMillis))
                         .filter(LostTime::lasts);
     }
 
@@ -75,7 +85,7 @@ public record LostTime(long fromMillis, long toMillis) {
                 restarts.all().stream().mapToLong(Restart::toInstant).reduce(restarts.restoredInstant(), Math::max);
         return Stream.ofNullable(state.instant() < start ? state.history().lastEntry() : null)
                 .flatMap(last -> between(last.getValue().timeMillis(), start / 1000, PassedTime.recorded(state))
-                        .outsideTheRuns(restarts, start));
+                        .outsideTheRuns(restarts, last.getKey(), start));
     }
 
     private static LostTime between(long lastEventMillis, long end, long passedMillis) {

@@ -31,6 +31,17 @@ class LostTimeTest {
         assertLost(new Restarts(0, List.of(restart)), new LostTime(STARTED - 499, STARTED));
     }
 
+    @Test
+    void aRunThatBeganWithASlowClockKeepsItsTimes() {
+        long first = WRITTEN * 1000 + (1L << 36);
+        long next = first + (1L << 36);
+        TableState running = StateMachine.apply(resting, new Fenced("server", resting.instant(), first), WRITTEN + 1);
+        TableState woken = StateMachine.apply(running, new Fenced("server", running.instant(), next), STARTED);
+        Restarts restarts = new Restarts(0, List.of(new Restart(first, STARTED - 500, next)));
+
+        assertThat(LostTime.in(woken, restarts)).containsExactly(new LostTime(STARTED - 499, STARTED));
+    }
+
     private void assertLost(Restarts restarts, LostTime span) {
         TableState woken =
                 StateMachine.apply(resting, new Fenced("server", resting.instant(), STARTED * 1000), STARTED + 9000);
