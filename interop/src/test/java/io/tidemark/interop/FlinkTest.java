@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -18,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,7 +31,11 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class FlinkTest {
     private static final Duration PATIENCE = Duration.ofMinutes(4);
-    private static final int ROWS = 4_000;
+    private static final int ROWS_BEFORE_THE_KILL = 1_000;
+    private static final int ROWS_PER_SECOND = 400;
+    /** More than the first job can make before the wait for it has run out, so it never ends before its kill. */
+    private static final int ROWS = ROWS_PER_SECOND * ((int) PATIENCE.toSeconds() + 10);
+
     private static final int KEYS = 70;
     private static final List<ColumnDefinition> COLUMNS =
             List.of(new ColumnDefinition("id", "long", true), new ColumnDefinition("n", "long", false));
@@ -58,21 +64,21 @@ class FlinkTest {
     void aKilledJobRestoresBehindOtherWritersWithEveryRowOnce() throws Exception {
         List<Table> tables = List.of(
                 create("appended", List.of()), create("repeated", List.of("id")), create("upserted", List.of("id")));
-        List<String> job = List.of(
+        IntFunction<List<String>> job = rowsPerSecond -> List.of(
                 Flink.restCatalog("tidemark", cluster.url(0) + "/iceberg"),
                 Flink.restCatalog("upserts", cluster.url(0) + "/iceberg")
                         .replace("WITH (", "WITH ('warehouse' = 'upserts', "),
                 """
-                CREATE TABLE numbers (n BIGINT) WITH ('connector' = 'datagen', 'rows-per-second' = '400', 'scan.parallelism' = '1',
-                'fields.n.kind' = 'sequence', 'fields.n.start' = '0', 'fields.n.end' = '%d')""".formatted(ROWS - 1),
+                CREATE TABLE numbers (n BIGINT) WITH ('connector' = 'datagen', 'rows-per-second' = '%d', 'scan.parallelism' = '1',
+                'fields.n.kind' = 'sequence', 'fields.n.start' = '0', 'fields.n.end' = '%d')""".formatted(rowsPerSecond, ROWS - 1),
                 "INSERT INTO tidemark.`default`.appended SELECT n, n FROM numbers",
                 "INSERT INTO upserts.`default`.repeated SELECT MOD(n, %d), n FROM numbers".formatted(KEYS),
                 "INSERT INTO tidemark.`default`.upserted /*+ OPTIONS('upsert-enabled' = 'true') */ SELECT MOD(n, %d), n FROM numbers"
                         .formatted(KEYS));
 
         Map<String, String> checkpoint = besideOtherWriters(tables, () -> {
-            try (Flink first = start("first", Map.of(), job)) {
-                awaitWhileRunning(first, () -> rowsOfFlink("appended").size() >= ROWS / 4);
+            try (Flink first = start("first", Map.of(), job.apply(ROWS_PER_SECOND))) {
+                awaitWhileRunning(first, () -> rowsOfFlink("appended").size() >= ROWS_BEFORE_THE_KILL);
                 return first.kill();
             }
         });
@@ -81,13 +87,14 @@ class FlinkTest {
         // Now no retained snapshot is Flink's.
         tables.forEach(table -> table.clean(Duration.ZERO));
         besideOtherWriters(tables, () -> {
-            try (Flink second = start("second", checkpoint, job)) {
+            try (Flink second = start("second", checkpoint, job.apply(ROWS / 8))) {
                 second.awaitEnd(PATIENCE);
                 return second;
             }
         });
 
-        assertThat(rowsOfFlink("appended")).containsExactlyInAnyOrderElementsOf(rows(0, ROWS, ROWS));
+        assertThat(rowsOfFlink("appended").stream().sorted(Comparator.comparing(row -> Long.valueOf(row.getFirst()))))
+                .isEqualTo(rows(0, ROWS, ROWS));
         for (String table : List.of("repeated", "upserted")) {
             assertThat(rowsOfFlink(table)).containsExactlyInAnyOrderElementsOf(rows(ROWS - KEYS, ROWS, KEYS));
             assertThat(cluster.scan(table)).hasSize(KEYS + otherCommits.intValue());
