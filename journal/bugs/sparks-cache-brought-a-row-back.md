@@ -17,6 +17,6 @@ One more cookie holds the number of that scan. A job that has not scanned is sti
 **What stays.**
 
 - Rows from a checkpoint or from the driver outlast a commit, and a cache can outlast the retention. Another thread's commit also ends the doubt for a statement that is under way.
-- A Spark that plans for itself shows its scan only by a report. If that is lost, its requests are those of a job that only writes, which must not be refused. So no rule of the server can serve both. `iceberg/98` shows it.
+- A Spark that plans for itself shows its scan only by a report. If that is lost, its requests are those of a job that only writes, which must not be refused. So no rule of the server can serve both. `caveats/98` shows it.
 
 **Test.** `ReadThenAppendTest.sparkMayHaveCachedAnyScanSinceItsLastCommit`, and `iceberg/99` with real Spark.
