@@ -25,7 +25,7 @@
 A noted time moves only the first snapshot after a head. That is safe, since a read by time waits for a head after its note. A time that falls on an interim snapshot before a gap is `expired`.
 The lookup that avoids debt goes back to a head that its own server has reached within the lag. A source that is put back to an interim snapshot has it recorded again as a head.
 
-**Cost.** One flag for each snapshot. While a large commit is being recorded, a lagging read stays at the head before it, or waits if that is too old. A lookup that avoids debt may be some commits staler than before, within its lag. A table at level 6 still has the first and the last fault, until the upgrade ends.
+**Cost.** One flag for each snapshot. While a large commit is being recorded, a lagging read stays at the head before it, or waits if that is too old. A lookup that avoids debt may be some commits staler than before, within its lag. A table at level 6 [got its fix later](level-6-shows-half-of-a-transaction.md), and keeps the last fault until the upgrade ends.
 
 **Tests.** `SourceTransactionsTest` cuts the recording after each snapshot, with both kinds of log, and reads by every route. `HeavyDebtTest.aLookupWithALagGoesBack…` has the overwrite. The simulation's sources now commit transactions, and its analysts accept only heads. The mutations are `follow-heads`, `follow-one-time` and `follow-debt-head`.
 

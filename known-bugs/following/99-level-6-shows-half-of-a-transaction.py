@@ -3,6 +3,7 @@ upgrade, a count with `max_lag_ms` sees only part of the rows. It is a race, so 
 
 --control lets the table have the newest level.
 """
+# Fixed.
 
 import threading
 

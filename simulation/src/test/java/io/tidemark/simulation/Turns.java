@@ -2,10 +2,12 @@ package io.tidemark.simulation;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
+import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.rpc.Message;
@@ -164,9 +166,18 @@ public final class Turns {
     }
 
     public Node startServer() {
+        return startServer(FeatureLevel.NEWEST);
+    }
+
+    public Node startServer(int level) {
         String name = "server-" + servers.size();
         NodeContext context = contextOf(name);
-        Server server = new Server(context, name, IMPORTS);
+        Server server = new Server(context, name, IMPORTS, new Membership() {
+            @Override
+            public int agreedLevel() {
+                return level;
+            }
+        });
         servers.put(name, server);
         on(context, () -> {
             server.start();

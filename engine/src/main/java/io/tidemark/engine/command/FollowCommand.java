@@ -64,9 +64,7 @@ public interface FollowCommand extends Command {
 
         @Override
         public long run(Leadership leader) {
-            return leader.follower().goOnCatchingUp(name)
-                    ? leader.term().state().instant()
-                    : NOT_YET;
+            return leader.follower().goOnCatchingUp(name) ? leader.follower().instantReached() : NOT_YET;
         }
     }
 

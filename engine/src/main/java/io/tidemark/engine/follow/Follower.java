@@ -13,6 +13,7 @@ import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.store.health.StoreTrouble;
 import io.tidemark.timeline.change.FollowingBegun;
 import io.tidemark.timeline.change.FollowingTroubled;
 import io.tidemark.timeline.change.PathsSpelled;
@@ -23,6 +24,7 @@ import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.SourceHeads;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -112,6 +114,10 @@ public final class Follower {
 
     private volatile long progressNanos;
     private volatile long caughtUpNanos;
+
+    /** Where the last run that succeeded has ended. */
+    private volatile long reachedInstant;
+
     private final AtomicInteger retakesWanted = new AtomicInteger();
     private final Queue<Retake> withLostDeletes = new ConcurrentLinkedQueue<>();
     /** A repair or a first waiting read may change the outcome of a try that got stuck. */
@@ -284,6 +290,15 @@ public final class Follower {
         return false;
     }
 
+    /** For a caller that has waited for a run. Where the log does not mark heads, it is none of the next run's. */
+    public long instantReached() {
+        long reachedBefore = reachedInstant;
+        TableState state = term.state();
+        return state.header().level() >= SourceHeads.LEVEL
+                ? state.instant()
+                : SourceHeads.latest(SourceHeads.knownThrough(state, reachedBefore));
+    }
+
     private CompletableFuture<SourceHead> runForARead() {
 
         if (!isAwaited()) {
@@ -361,13 +376,20 @@ public final class Follower {
             workedNanos = term.board().slots() > 0 ? scheduler.nanoTime() : workedNanos;
             if (scheduler.since(startNanos).compareTo(patience) > 0
                     || scheduler.since(workedNanos).compareTo(LONGEST_WAIT_FOR_A_WORKER) > 0) {
-                throw ErrorCode.REFUSED.error(behind(
-                        term.board().slots() == 0
-                                ? "no worker is running"
-                                : "it is " + lag().toSeconds()
-                                        + " s behind, and is still waiting for the catalog or reading what changed"));
+                throw ErrorCode.REFUSED.error(behind(whyLate()));
             }
         }
+    }
+
+    private String whyLate() {
+        return term.node().store().health().troubles().stream()
+                .filter(StoreTrouble::crippling)
+                .map(StoreTrouble::withoutObjects)
+                .findFirst()
+                .orElseGet(() -> term.board().slots() == 0
+                        ? "no worker is running"
+                        : "it is " + lag().toSeconds()
+                                + " s behind, and is still waiting for the catalog or reading what changed");
     }
 
     /**
@@ -460,6 +482,7 @@ public final class Follower {
             SourceHead head = followAndReport();
             outcome = new Reached(
                     head.mark(), term.state().instant(), term.scheduler().nanoTime());
+            reachedInstant = outcome.instant();
             return head;
         } finally {
             frequency.note(term.state());

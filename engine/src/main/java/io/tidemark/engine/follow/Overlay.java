@@ -3,6 +3,7 @@ package io.tidemark.engine.follow;
 import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.source.DeleteRule;
 import io.tidemark.engine.source.Difference;
@@ -13,6 +14,7 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Reserve;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.change.StateMachine;
@@ -105,7 +107,8 @@ public final class Overlay {
 
     /**
      * The table as it will be once the follower has reached the head, which may be the recorded state itself. Empty if that takes more
-     * than plain steps, or more memory than there is, or a name that is not known to be its snapshot's.
+     * than plain steps, or more memory than there is, or a name that is not known to be its snapshot's. Throws the store's error
+     * if that has no room for a claim.
      *
      * @param goesOnWaiting is asked if a claim is slow
      */
@@ -312,6 +315,11 @@ public final class Overlay {
             CompletableFuture<Boolean> claim = claim(recorded.paths(), key, evidence.difference());
             if (!scheduler.awaitDone(claim, USUAL_WAIT_FOR_A_CLAIM) && goesOnWaiting.getAsBoolean()) {
                 scheduler.awaitDone(claim, Follower.PATIENCE);
+            }
+            if (claim.state() == Future.State.FAILED
+                    && claim.exceptionNow() instanceof TidemarkException refusal
+                    && Reserve.isFull(refusal)) {
+                throw refusal;
             }
             return claim.state() == Future.State.SUCCESS && claim.resultNow();
         }

@@ -12,6 +12,7 @@ import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.Naming;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.SnapshotInstants;
+import io.tidemark.timeline.state.SourceHeads;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
@@ -80,7 +81,7 @@ final class Round {
                 new ArrayList<>(),
                 new ArrayList<>(),
                 steps.isEmpty() ? stagedPages : 0);
-        if (turn.interim() && before.header().level() >= SnapshotsFollowed.LEVEL_OF_HEADS) {
+        if (turn.interim() && before.header().level() >= SourceHeads.LEVEL) {
             step = step.asInterim();
         }
         steps.add(

@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.timeline.state.SourceHeads;
 import io.tidemark.timeline.state.TableState;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -45,6 +46,7 @@ final class SpeculativeLookup {
     private static boolean isSame(TableState known, TableState fresh) {
         return known == fresh
                 || (known.instant() == fresh.instant()
+                        && SourceHeads.latest(known) == SourceHeads.latest(fresh)
                         && known.recordedThrough() == known.instant()
                         && fresh.recordedThrough() == fresh.instant());
     }

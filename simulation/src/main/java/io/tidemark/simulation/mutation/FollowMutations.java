@@ -31,6 +31,12 @@ final class FollowMutations {
                                     "return state.instant();"))
                     .shownBy("SourceTransactionsTest"),
             new Mutation(
+                            "follow-unmarked-heads",
+                            "Below level 7, a read with a lag stays at the head that its server has reached",
+                            "Take the log's end",
+                            new Edit("SourceView", "SourceHeads.knownThrough(recorded, own)", "recorded"))
+                    .shownBy("SourceTransactionsTest#belowLevelSeven*"),
+            new Mutation(
                             "follow-one-time",
                             "A time that is noted in the middle of a source's commit does not part its snapshots",
                             "Move the later ones past it",

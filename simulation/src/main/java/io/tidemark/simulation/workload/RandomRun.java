@@ -16,8 +16,8 @@ import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.World;
 import io.tidemark.timeline.change.IndexPlanned;
-import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.SourceHeads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -267,7 +267,7 @@ public final class RandomRun {
             } else if (dice.chance(0.1)) {
                 new UnrecordedReads(cluster, owner).readWhatLosesItsPast(writer);
             } else if (!source.isDelta()
-                    && cluster.oracle().state().header().level() >= SnapshotsFollowed.LEVEL_OF_HEADS
+                    && cluster.oracle().state().header().level() >= SourceHeads.LEVEL
                     && dice.chance(0.3)) {
                 writer.transaction();
             } else {

@@ -2,6 +2,7 @@ package io.tidemark.simulation.reports;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.FollowCommand;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source overwrites its table in one commit of four snapshots, and their recording is cut after each. */
 @SuppressWarnings("NullAway.Init")
@@ -42,6 +44,7 @@ class SourceTransactionsTest {
     private Turns.Node sequencer;
     private Turns.Node reader;
     private String nextId = "old";
+    private int level = FeatureLevel.NEWEST;
 
     /** Each puts the source back to one of the commit's snapshots. */
     private final List<Runnable> backups = new ArrayList<>();
@@ -71,6 +74,26 @@ class SourceTransactionsTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void belowLevelSevenAReadEndsAtTheHeadThatItsServerHasReached(int recorded) {
+        level = 6;
+        tell(() -> {
+            long old = state().snapshots().lastKey();
+            Runnable goOn = overwriteAndRecord(recorded, true);
+            assertThat(state().header().level()).isEqualTo(6);
+
+            for (Turns.Node node : List.of(sequencer, reader)) {
+                List<Long> instants = turns.on(
+                        node.context(), () -> instantsWithALag(node.server().reader("t")));
+                assertThat(instants).allMatch(instant -> state().snapshots().floorKey(instant) == old);
+            }
+            goOn.run();
+
+            assertThat(idsIn(FRESH)).containsExactly("a", "b", "c");
+        });
+    }
+
     @Test
     void aSnapshotThatTheSourceIsPutBackToBecomesAHead() {
         tell(() -> {
@@ -90,17 +113,22 @@ class SourceTransactionsTest {
     }
 
     private static List<Long> instantsByEveryRoute(TableReader table) {
+        List<Long> instants = new ArrayList<>(instantsWithALag(table));
+        instants.add(Reply.drain(table.scan(ReadOptions.LATEST), () -> {}).instant());
+        instants.add(table.verify("id", null).instant());
+        return instants;
+    }
+
+    private static List<Long> instantsWithALag(TableReader table) {
         var unused = table.source().fresh();
         return List.of(
                 Reply.drain(table.lookup("id", _ -> ALL, LAGGING), () -> {}).instant(),
                 Reply.drain(table.scan(LAGGING), () -> {}).instant(),
-                Reply.drain(table.scan(ReadOptions.LATEST), () -> {}).instant(),
                 table.count("id", _ -> ALL, LAGGING).instant(),
                 table.count(
                                 LAGGING,
                                 pinned -> pinned.answer(0, after -> pinned.scan(_ -> true, null, List.of(), after, 10)))
-                        .instant(),
-                table.verify("id", null).instant());
+                        .instant());
     }
 
     /** Returns the step that lets the rest be recorded. */
@@ -146,7 +174,7 @@ class SourceTransactionsTest {
         writer = new SourceWriter(source, turns.world(), () -> List.<Object[]>of(Story.row(nextId, 1L)));
         turns.run(_ -> {
             writer.appendForNow();
-            sequencer = turns.startServer();
+            sequencer = turns.startServer(level);
             turns.startWorker(4);
             turns.on(sequencer.context(), () -> {
                 sequencer.server().createTable(new TableDefinition("t", schema, Retention.DEFAULT));
@@ -158,7 +186,7 @@ class SourceTransactionsTest {
             while (!state().index("id").ready()) {
                 turns.user().sleep(Duration.ofSeconds(1));
             }
-            reader = turns.startServer();
+            reader = turns.startServer(level);
             for (Turns.Node node : List.of(sequencer, reader)) {
                 turns.on(node.context(), () -> node.server().reader("t").count("id", _ -> ALL, FRESH));
             }

@@ -46,6 +46,7 @@ import io.tidemark.timeline.state.Naming;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.SnapshotInstants;
 import io.tidemark.timeline.state.TableState;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -264,6 +265,23 @@ class UnrecordedSnapshotsTest {
             assertThat(later.instant()).isLessThanOrEqualTo(state().instant());
             assertThat(idsIn(read(sequencer, FRESH.withAfter(page.nextPage().orElseThrow()))))
                     .containsExactly("d");
+        });
+    }
+
+    @Test
+    void aFullStoreIsNamedWithinASecondAndGivesTheRecordedSnapshots() {
+        tell(() -> {
+            long recorded = read(reader, FRESH).instant();
+            beforeClaims.put(reader.context().scheduler(), () -> {
+                throw ErrorCode.UNAVAILABLE.error("Cannot write", new IOException("No space left on device"));
+            });
+            append("d");
+            long start = turns.user().nanoTime();
+
+            assertThatThrownBy(() -> read(reader, FRESH)).hasMessageContaining("store is full");
+
+            assertThat(turns.user().since(start)).isLessThan(Duration.ofSeconds(1));
+            assertThat(read(reader, FRESH.withAt(recorded)).instant()).isEqualTo(recorded);
         });
     }
 

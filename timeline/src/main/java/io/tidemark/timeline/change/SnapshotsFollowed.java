@@ -49,7 +49,6 @@ public record SnapshotsFollowed(
         implements Change {
     public static final int LEVEL_OF_LASTING_TIMES = 5;
     public static final int LEVEL_OF_TAILS = 6;
-    public static final int LEVEL_OF_HEADS = 7;
     public static final int LEVEL_OF_CLAIMS = 7;
 
     public SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) {

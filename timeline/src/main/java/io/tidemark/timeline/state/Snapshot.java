@@ -90,6 +90,23 @@ public record Snapshot(
                 checksum);
     }
 
+    /** Likewise. */
+    Snapshot asInterim() {
+        return new Snapshot(
+                instant,
+                id,
+                parentId,
+                timeMillis,
+                lastWrite,
+                summary,
+                named,
+                formerName,
+                furtherNames,
+                renumberedAt,
+                true,
+                checksum);
+    }
+
     /** The latest first. */
     public List<Long> formerNames() {
         return formerName == 0

@@ -8,7 +8,24 @@ import java.util.NavigableMap;
  * overwrite, and the log may get them one by one. Only the last is a <em>head</em>, which the source's own readers have seen.
  */
 public final class SourceHeads {
+    /** From which the log marks the others. */
+    public static final int LEVEL = 7;
+
     private SourceHeads() {}
+
+    /**
+     * Below level 7 no record says which snapshots are heads, so all after a known one may be interim. The result is never stored.
+     *
+     * @param reached an instant at which a run of the follower had ended
+     */
+    public static TableState knownThrough(TableState state, long reached) {
+        if (state.header().level() >= LEVEL || state.snapshots().higherKey(reached) == null) {
+            return state;
+        }
+        return state.withChanged(state.snapshots().tailMap(reached, false).values().stream()
+                .map(Snapshot::asInterim)
+                .toList());
+    }
 
     /** Whether the log ends between two heads. */
     public static boolean isOnTheWay(NavigableMap<Long, Snapshot> snapshots) {

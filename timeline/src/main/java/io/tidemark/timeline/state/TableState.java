@@ -254,20 +254,16 @@ public record TableState(
 
     /** The same, with the note that the log lacks its last snapshot. */
     public TableState withLastSnapshotUnrecorded() {
+        return withChanged(List.of(snapshots.lastEntry().getValue().asUnrecorded()));
+    }
+
+    TableState withChanged(List<Snapshot> changed) {
+        TreePMap<Long, Snapshot> all = snapshots;
+        for (Snapshot snapshot : changed) {
+            all = all.plus(snapshot.instant(), snapshot);
+        }
         return new TableState(
-                header,
-                instant,
-                horizon,
-                leader,
-                files,
-                tail,
-                indexes,
-                pins,
-                ledger,
-                history,
-                snapshots.plus(
-                        snapshots.lastKey(), snapshots.lastEntry().getValue().asUnrecorded()),
-                following);
+                header, instant, horizon, leader, files, tail, indexes, pins, ledger, history, all, following);
     }
 
     /** The log has all that this state says of the instants up to here. */

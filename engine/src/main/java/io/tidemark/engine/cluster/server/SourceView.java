@@ -13,6 +13,7 @@ import io.tidemark.engine.follow.Overlay;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Reserve;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotInstants;
@@ -44,6 +45,9 @@ public final class SourceView {
 
     /** A read that has not found the latest state by then asks the follower too, whose way to the source may be better. */
     private static final Duration HEAD_START_OF_A_LOOK = Duration.ofSeconds(2);
+
+    /** The follower's record may go to another store, which has room. */
+    private static final Duration WAIT_ON_A_FULL_STORE = Duration.ofMillis(500);
 
     /** Each holds a few threads, for as long as a silent catalog takes to time out. */
     private static final int MOST_SEARCHES_AT_FULL_PACE = 16;
@@ -125,7 +129,7 @@ public final class SourceView {
         // A later instant alone proves nothing, since the follower may have put an earlier snapshot there.
         long own = SnapshotInstants.resolveRows(recorded, snapshot);
         return recorded.snapshots().containsKey(own) && own <= SourceHeads.latest(recorded)
-                ? Optional.of(recorded)
+                ? Optional.of(SourceHeads.knownThrough(recorded, own))
                 : looks.withNamed(recorded, snapshot);
     }
 
@@ -230,9 +234,18 @@ public final class SourceView {
             return scheduler.fork(() -> afterFollower(catchUps.next()));
         }
         CompletableFuture<Boolean> slow = new CompletableFuture<>();
-        CompletableFuture<Optional<TableState>> own =
-                scheduler.fork(() -> SourceLooks.attempt(() -> lookUnlessWrong(known, () -> slow.complete(true))));
-        return scheduler.fork(() -> ownOrFollowers(own, slow, start));
+        CompletableFuture<TidemarkException> full = new CompletableFuture<>();
+        CompletableFuture<Optional<TableState>> own = scheduler.fork(() -> SourceLooks.attempt(() -> {
+            try {
+                return lookUnlessWrong(known, () -> slow.complete(true));
+            } catch (TidemarkException e) {
+                if (Reserve.isFull(e)) {
+                    full.complete(e);
+                }
+                throw e;
+            }
+        }));
+        return scheduler.fork(() -> ownOrFollowers(own, slow, full, start));
     }
 
     private Optional<TableState> lookUnlessWrong(TableState known, Runnable ifSlow) {
@@ -250,7 +263,10 @@ public final class SourceView {
     }
 
     private TableState ownOrFollowers(
-            CompletableFuture<Optional<TableState>> own, CompletableFuture<Boolean> slow, Moment start) {
+            CompletableFuture<Optional<TableState>> own,
+            CompletableFuture<Boolean> slow,
+            CompletableFuture<TidemarkException> full,
+            Moment start) {
         CompletableFuture<TableState> succeeded = new CompletableFuture<>();
         var unused = own.thenAccept(found -> found.ifPresent(succeeded::complete));
         scheduler.awaitDone(CompletableFuture.anyOf(own, slow), HEAD_START_OF_A_LOOK);
@@ -258,7 +274,13 @@ public final class SourceView {
             return reached(state, start);
         }
         CompletableFuture<Long> followed = catchUps.next();
-        scheduler.await(CompletableFuture.anyOf(succeeded, followed).handle((_, _) -> true));
+        scheduler.await(CompletableFuture.anyOf(succeeded, followed, full).handle((_, _) -> true));
+        if (full.isDone() && !scheduler.awaitDone(followed, WAIT_ON_A_FULL_STORE)) {
+            throw ErrorCode.UNAVAILABLE.error(
+                    "Table '" + table.known().name() + "' cannot catch up with " + sourceOf(table.known())
+                            + ": Tidemark's store is full. Make room there, or read with max_lag_ms or at an instant.",
+                    full.resultNow());
+        }
         if (followed.isCompletedExceptionally() && !slow.isDone()) {
             scheduler.awaitDone(own, Follower.PATIENCE.minus(start.age(scheduler)));
         }
@@ -266,8 +288,8 @@ public final class SourceView {
     }
 
     private TableState afterFollower(CompletableFuture<Long> followed) {
-        scheduler.await(followed);
-        return table.fresh();
+        long reached = scheduler.await(followed);
+        return SourceHeads.knownThrough(table.fresh(), reached);
     }
 
     private TableState reached(TableState state, Moment start) {
