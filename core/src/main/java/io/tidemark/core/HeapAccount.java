@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>So that no wait goes in a circle, work takes its {@linkplain HeapGate turns} in this order: {@link #SOURCE_CHANGES},
  * {@link #MERGED_WRITES}, {@link #CHECKED_FOOTERS}, {@link #BULK}, {@link #TAIL_HITS}, {@link #TAIL_LOADS},
- * {@link #FILE_READERS}, {@link #DECODED_FOOTERS}.
+ * {@link #DEBT_RUNS}, {@link #FILE_READERS}, {@link #DECODED_FOOTERS}.
  */
 public enum HeapAccount {
     ALL(null, 16),
@@ -17,6 +17,10 @@ public enum HeapAccount {
     BODIES(ALL, 1),
     /** What such a body, once parsed, takes beyond the whole of that. */
     HUGE_BODIES(ALL, 4),
+    /** The commands that other servers have forwarded, until they have an outcome. */
+    FORWARDS(ALL, 2),
+    /** All other messages between nodes, such as workers' reports. */
+    MESSAGES(ALL, 2),
     /** Uploads, for what they decode to. */
     PARTS(ALL, 4),
     /** The footers of commits' parts, which must not wait behind an import whose store hangs. */
@@ -49,6 +53,8 @@ public enum HeapAccount {
     BUILD_BUFFERS(LASTING, 6),
     /** Rows of whole files that may be dead, until their keys have been compared. */
     DOUBTS(LASTING, 4),
+    /** The runs that lookups make of files which are not indexed yet, until the cache has them. */
+    DEBT_RUNS(LASTING, 2),
     /** The bodies of requests that wait for background work, such as deletions by condition. */
     WAITING_BODIES(LASTING, 1),
     /** The unsettled keys of all tables. */
@@ -69,6 +75,8 @@ public enum HeapAccount {
     SEARCHES(READS, 2),
     /** Scans, and lookups with large answers. */
     LARGE_READS(READS, 2),
+    /** One long scan at a time that searches a tail in the store. Side by side, each would be too slow for its caller. */
+    SCANS_OF_STORED_TAILS(READS, 0.25),
     /** What a read's body or answer is known to take beyond its estimate. */
     HUGE_READS(READS, 4),
     /** The keys that queries make of values, to test rows and to order them. */

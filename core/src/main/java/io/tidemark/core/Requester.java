@@ -14,6 +14,9 @@ public interface Requester {
     /** See {@link Scheduler#stepAside}. */
     default void stepAside() {}
 
+    /** See {@link Scheduler#awaitWhole}. */
+    default void awaitWhole(HeapAccount account) {}
+
     /** Gives back the memory that was reserved for the request, until the result is closed. */
     default Scheduler.Bound lendMemory() {
         return () -> {};

@@ -135,6 +135,9 @@ public interface Scheduler {
         return wait.get();
     }
 
+    /** This thread's request waits in line for all of an account, and keeps it until it ends. */
+    default void awaitWhole(HeapAccount account) {}
+
     /** Begins work that others wait for too. The threads that it starts are no part of this one's request, and do not end with it. */
     default <T> T forAll(Supplier<T> begin) {
         return begin.get();

@@ -219,6 +219,14 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
+    public void awaitWhole(HeapAccount account) {
+        idle(() -> {
+            share.requester().awaitWhole(account);
+            return true;
+        });
+    }
+
+    @Override
     public <T> T forAll(Supplier<T> begin) {
         return share.unbounded(() -> Errand.USUAL.during(begin));
     }

@@ -2,11 +2,13 @@ package io.tidemark.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +51,33 @@ class CpuPermitsTest {
             assertThat(scheduler.awaitDone(failing, Duration.ofMinutes(1))).isTrue();
             assertThatThrownBy(() -> scheduler.await(failing)).isInstanceOf(NumberFormatException.class);
         }
+    }
+
+    @Test
+    void aRequestIsRefusedAsItArrivesWhileAnotherHasWaitedLongAndOneThatLeavesTakesNoTurn() {
+        CpuPermits one = new CpuPermits(scheduler, 1);
+        CompletableFuture<Boolean> left = new CompletableFuture<>();
+        Function<Requester, CompletableFuture<Boolean>> ask = caller -> scheduler.fork(() -> {
+            try (Scheduler.Bound bound = scheduler.bound(caller)) {
+                return one.during(() -> true);
+            }
+        });
+
+        one.during(() -> {
+            CompletableFuture<Boolean> first = ask.apply(() -> !left.isDone());
+            String refusal;
+            do {
+                CompletableFuture<Boolean> next = ask.apply(() -> false);
+                refusal = catchThrowable(() -> scheduler.await(next)).getMessage();
+            } while (refusal.contains("caller has left"));
+            assertThat(refusal).contains("overloaded");
+
+            left.complete(true);
+            assertThatThrownBy(() -> scheduler.await(first)).isInstanceOf(Deadline.Passed.class);
+            return true;
+        });
+
+        assertThat(scheduler.await(ask.apply(() -> true))).isTrue();
     }
 
     private int compute() {

@@ -68,6 +68,18 @@ class CpuShareTest {
     }
 
     @Test
+    void aRequestThatOwesMinutesEndsWithinASecondOfItsCallerLeaving() {
+        try (Scheduler.Bound bound = share.bound(() -> clock.nowMillis() < 5000)) {
+            clock.deadline = share.deadline();
+            millisFor(100, true);
+            cpuNanos += 120_000 * MILLI;
+
+            assertThatThrownBy(share::betweenSteps).hasMessageContaining("caller has left");
+            assertThat(clock.nowMillis()).isBetween(5000L, 6000L);
+        }
+    }
+
+    @Test
     void whatALargeRequestReadsAheadEndsWithIt() {
         Supplier<Long> ahead;
         try (Scheduler.Bound bound = share.bound(() -> true)) {

@@ -17,6 +17,7 @@ import io.tidemark.engine.cluster.panel.Panelist;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.dispatch.OwnDeaths;
+import io.tidemark.engine.rpc.ServerDirectory;
 import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.iceberg.follow.CatalogPlaces;
 import io.tidemark.iceberg.follow.CatalogSecrets;
@@ -360,6 +361,9 @@ public final class Node implements AutoCloseable {
             routes.add(HttpTransport.workerRoute(worker::handle));
             stops.push(worker::close);
             handOverTasks = worker::handOver;
+            ExitNotes exits = new ExitNotes(scheduler, transport, new ServerDirectory(direct)::urls);
+            stops.push(exits::close);
+            exits.begin(worker.name());
             worker.start();
         }
         if (!options.role.serves()) {

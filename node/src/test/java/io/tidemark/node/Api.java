@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 import org.awaitility.core.ConditionFactory;
 
 /** A plain HTTP client, which checks every exchange against the description. Its JSON may quote with apostrophes. */
-record Api(HttpClient client, String url, Map<String, String> headers) {
+record Api(HttpClient client, String url, Map<String, String> headers, boolean checks) {
     static final String PARQUET = "application/vnd.apache.parquet";
     private static final Pattern NEEDS_SEEN = Pattern.compile(
             "(?s)(\\S*/v1/tables/[^/]+)/(input |indexes/[^/]+/limit |clean .*retain_seconds|repair .*(give_up|trust|rewritten)).*");
@@ -79,6 +79,10 @@ record Api(HttpClient client, String url, Map<String, String> headers) {
         }
     }
 
+    Api(HttpClient client, String url, Map<String, String> headers) {
+        this(client, url, headers, true);
+    }
+
     Api(String url) {
         this(PLAIN, url, Map.of());
     }
@@ -93,7 +97,12 @@ record Api(HttpClient client, String url, Map<String, String> headers) {
     Api with(String header, String value) {
         Map<String, String> more = new HashMap<>(headers);
         more.put(header, value);
-        return new Api(client, url, more);
+        return new Api(client, url, more, checks);
+    }
+
+    /** For routes that the description leaves out, and replies that are too large to hold against it. */
+    Api unchecked() {
+        return new Api(client, url, headers, false);
     }
 
     /** Creates a table with columns such as {@code "id string"}, and returns a client for the paths below it. */
@@ -124,7 +133,7 @@ record Api(HttpClient client, String url, Map<String, String> headers) {
     }
 
     Api table(String name) {
-        return new Api(client, url + "/v1/tables/" + name, headers);
+        return new Api(client, url + "/v1/tables/" + name, headers, checks);
     }
 
     Reply get(String path) {
@@ -236,7 +245,7 @@ record Api(HttpClient client, String url, Map<String, String> headers) {
         headers.forEach(request::header);
         try {
             Reply reply = new Reply(client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray()));
-            if (!method.equals("HEAD")) {
+            if (checks && !method.equals("HEAD")) {
                 Description.check(method, uri.getRawPath(), json, reply);
             }
             return reply;

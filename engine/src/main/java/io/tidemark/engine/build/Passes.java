@@ -1,6 +1,8 @@
 package io.tidemark.engine.build;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
@@ -170,14 +172,25 @@ final class Passes {
                                             all.ofRider(rider.wish.index().id()))
                                     .map(shards -> pieceOf(files.get(), shards)))));
             return task.thenApply(written -> pieceOf(files.get(), written))
-                    .exceptionallyCompose(failure -> failure.getCause() instanceof DamagedObjectException
-                                    && files.get().stream()
-                                            .anyMatch(file -> !term.state().retains(file.id()))
+                    .exceptionallyCompose(failure -> mayBeOfARider(failure, riders.getNow(List.of()))
+                                    || (failure.getCause() instanceof DamagedObjectException
+                                            && files.get().stream()
+                                                    .anyMatch(file ->
+                                                            !term.state().retains(file.id())))
                             ? drive(retained, group, noLongerNeeded)
                             : CompletableFuture.failedFuture(failure));
         }
 
+        /** All the columns of a pass are read together, and may not fit together. */
+        private static boolean mayBeOfARider(Throwable failure, List<Offer> riders) {
+            return !riders.isEmpty()
+                    && failure.getCause() instanceof TidemarkException error
+                    && error.code() == ErrorCode.TOO_LARGE;
+        }
+
         private IndexFiles depart(List<DataFile> files, CompletableFuture<List<Offer>> onBoard) {
+            // A rider may be why an earlier try went wrong, or else the driver is, and the riders must not wait for it.
+            onBoard.getNow(List.of()).forEach(rider -> rider.ride.complete(Optional.empty()));
             List<Offer> riders = board(this);
             riders.forEach(rider -> rider.boarded.complete(null));
             onBoard.complete(riders);

@@ -1,5 +1,6 @@
 package io.tidemark.engine.deletion;
 
+import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Output;
@@ -29,14 +30,23 @@ public record KillMatches(List<DataFile> files, List<Slice> matches, long instan
     @Override
     public Grown run(Storage node) {
         Readers readers = Readers.of(node);
-        Iterator<DeletionVector> stored = readers.vectorsOf(files).iterator();
-        Iterator<DeletionVector> found =
-                readers.vectors().readAll(matches, node.scheduler()).iterator();
+        List<DeletionVector> stored = readers.vectorsOf(files);
+        List<DeletionVector> found = readers.vectors().readAll(matches, node.scheduler());
+        try (ReadRoom room = ReadRoom.ofReader(node.scheduler())) {
+            room.take(Stream.concat(stored.stream(), found.stream())
+                    .mapToLong(DeletionVector::memoryBytes)
+                    .sum());
+            return write(node, stored.iterator(), found.iterator(), room);
+        }
+    }
+
+    private Grown write(Storage node, Iterator<DeletionVector> stored, Iterator<DeletionVector> found, ReadRoom room) {
         VectorPack pack = new VectorPack(output.names(node, "vectors").get());
         Map<Long, VectorRef> grown = new TreeMap<>();
         for (DataFile file : files) {
-            DeletionVector vector =
-                    stored.next().union(DeletionVector.of(found.next().deadAt(Long.MAX_VALUE), instant));
+            DeletionVector dying = DeletionVector.of(found.next().deadAt(Long.MAX_VALUE), instant);
+            room.take(dying.memoryBytes());
+            DeletionVector vector = stored.next().unionIn(room, dying);
             if (vector.size() > file.deadRows()) {
                 grown.put(file.id(), new VectorRef(pack.add(vector), vector.size()));
             }

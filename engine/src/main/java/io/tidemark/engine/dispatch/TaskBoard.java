@@ -50,6 +50,7 @@ public final class TaskBoard implements StoreQueues.Workers {
     private final WritesInFlight writes;
     private final OpenSeats open = new OpenSeats();
     private final WorkerDeaths workerDeaths = new WorkerDeaths();
+    private final Exhaustions exhaustions = new Exhaustions();
     private final BuildWorkers buildWorkers = new BuildWorkers();
     private final Map<String, Long> stoppedNanos = new TreeMap<>();
 
@@ -90,11 +91,14 @@ public final class TaskBoard implements StoreQueues.Workers {
 
     /**
      * @param owner names the index or deletion that it is for, or is empty
-     * @param task is asked once, under the board's lock, when a worker first takes it
+     * @param task is asked under the board's lock when a worker first takes it, and again after a failure or a death
      */
     public synchronized CompletableFuture<Result> submit(
             String tableId, String owner, Supplier<? extends Task<?>> task, TaskGroup group, @Nullable String worker) {
         Ticket ticket = new Ticket(tableId, owner, group, task, worker != null);
+        if (exhaustions.verdictOn(ticket) instanceof Result refusal) {
+            return CompletableFuture.completedFuture(refusal);
+        }
         group.submitted++;
         if (group.lane == Lane.BUILD && buildWorkers.add(ticket)) {
             chooseCrew();
@@ -292,6 +296,7 @@ public final class TaskBoard implements StoreQueues.Workers {
                 Optional<Failure> verdict = ticket.attempts.verdict(seats.values(), ticket.group, now);
                 if (verdict.isEmpty()) {
                     seat.restUntilNanos = now + (failure.mayPass() ? REST_AFTER_FAILURE_NANOS : 0);
+                    ticket.makeAnew();
                     giveUp(seat, report.task());
                     dispatch(Spread.ANY);
                     return;
@@ -317,12 +322,26 @@ public final class TaskBoard implements StoreQueues.Workers {
         List<Ticket> stranded = new ArrayList<>();
         review(stranded);
         stranded.forEach(ticket -> ticket.result.complete(WORKER_GONE));
+        findUnfit().forEach((ticket, refusal) -> ticket.result.complete(refusal));
+    }
+
+    private synchronized Map<Ticket, Result> findUnfit() {
+        return exhaustions.judge(seats.values(), scheduler.nanoTime());
+    }
+
+    /** See {@link Message.RanOutOfMemory}. */
+    public synchronized boolean noteOutOfMemory(String worker, boolean counts) {
+        if (seats.get(worker) instanceof WorkerState notYetMissed) {
+            exhaustions.noteDeath(notYetMissed);
+        }
+        return exhaustions.noteCause(worker, counts);
     }
 
     private synchronized void review(List<Ticket> stranded) {
         long now = scheduler.nanoTime();
         for (WorkerState seat : seats.values()) {
             if (now - seat.heardNanos > SILENCE_NANOS) {
+                exhaustions.noteDeath(seat);
                 for (long id : List.copyOf(seat.leases.keySet())) {
                     Ticket ticket = giveUp(seat, id);
                     if (!seat.wasStopped) {

@@ -40,6 +40,13 @@ final class Ticket {
         this.maker = maker;
     }
 
+    /** After a try that went wrong. What the maker took along then may be the cause, or no longer wanted. */
+    void makeAnew() {
+        if (task != null && !result.isDone()) {
+            task = maker.get();
+        }
+    }
+
     Task<?> task() {
         if (task == null) {
             task = maker.get();

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Counts the deaths of workers against the tasks that they were running, so that no task ends one worker after another. A
- * death proves nothing about a task, since machines are taken away and neighbours use up memory, so it never fails one. A
+ * death proves nothing about a task, since machines are taken away and neighbours use up memory, so by itself it fails none: see {@link Exhaustions}. A
  * suspect rests, for longer each time, runs on one worker at a time and beside no other suspect. The fault may be one node's
  * own, so a suspect waits for those that have yet to try it. Guarded by the board.
  */
@@ -34,6 +34,7 @@ final class WorkerDeaths {
         }
         blamed.removeIf(other -> other.result.isDone());
         blamed.add(ticket);
+        ticket.makeAnew();
         ticket.deadWorkers.add(worker);
         ticket.restUntilNanos = nowNanos + restAfter(ticket.deadWorkers.size(), ticket.group.lane);
         if (isSuspect(ticket)) {
@@ -74,7 +75,7 @@ final class WorkerDeaths {
         return isSuspect(running) && (waiting.group.lane.takesSlot() || !running.group.lane.takesSlot());
     }
 
-    private static boolean anotherHasYetToTry(Ticket ticket, Collection<WorkerState> all, long nowNanos) {
+    static boolean anotherHasYetToTry(Ticket ticket, Collection<WorkerState> all, long nowNanos) {
         return all.stream()
                 .anyMatch(seat -> !seat.standing.isAside(nowNanos)
                         && !ticket.attempts.hasFailed(seat)

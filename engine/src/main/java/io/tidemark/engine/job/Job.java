@@ -114,7 +114,7 @@ public final class Job implements AutoCloseable {
         return watch(term.board().submit(snapshot.id(), owner, () -> task, group, worker), task.resultType());
     }
 
-    /** For a task that is made only when a worker takes it. That must not wait. */
+    /** For a task that is made only when a worker takes it, and anew after a try that went wrong. That must not wait. */
     public <R> CompletableFuture<R> runLate(Supplier<Task<R>> task, Class<R> resultType, TaskGroup group) {
         return watch(term.board().submit(snapshot.id(), owner, task, group, null), resultType);
     }

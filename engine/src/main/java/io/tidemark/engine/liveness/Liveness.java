@@ -50,6 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Liveness {
     private static final int PARALLEL_FILES = 8;
+    private static final int FEW_PASSES = 8;
 
     /** Fetching one key by position costs about as much as reading this many in a row. */
     private static final int ROWS_PER_FETCH = 1024;
@@ -128,6 +129,18 @@ public final class Liveness {
 
     public TailSearch search() {
         return search;
+    }
+
+    /** Whether a scan of so many of the files' rows goes through a tail in the store again and again. */
+    public boolean takesManyPasses(List<DataFile> files, long mostRows) {
+        return search.isInStore()
+                && Math.min(
+                                mostRows,
+                                files.stream()
+                                        .filter(this::unsettled)
+                                        .mapToLong(DataFile::rows)
+                                        .sum())
+                        > (long) FEW_PASSES * GROUP_ROWS;
     }
 
     /** Whether only their keys can tell which of the file's rows are live. */

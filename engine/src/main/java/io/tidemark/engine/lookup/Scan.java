@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.Lookahead;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.liveness.Address;
@@ -58,6 +59,9 @@ final class Scan implements ReadAhead.Reads {
         this.groups = Liveness.groups(files).iterator();
         this.liveness = view.liveness().forRows(Math.min(rows, limit));
         this.limited = limit < rows;
+        if (liveness.takesManyPasses(files, limit)) {
+            view.readers().scheduler().awaitWhole(HeapAccount.SCANS_OF_STORED_TAILS);
+        }
     }
 
     static Iterator<Row> rows(

@@ -12,6 +12,7 @@ import io.tidemark.store.gate.Room;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.log.Vouch;
 import io.tidemark.timeline.state.SourceName;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,11 +37,19 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Message.Seal.class),
     @JsonSubTypes.Type(Message.Poll.class),
     @JsonSubTypes.Type(Message.Report.class),
+    @JsonSubTypes.Type(Message.RanOutOfMemory.class),
     @JsonSubTypes.Type(Message.Stopping.class)
 })
 public sealed interface Message {
     /** Runs a command if the receiver is the table's sequencer. */
-    record Forward(String tableId, byte[] command, @Nullable String caller) implements Message {}
+    record Forward(String tableId, byte[] command, @Nullable String caller) implements Message {
+        /** So much of a message has the name of its kind, in every release. */
+        public static final int HEAD_BYTES = 20;
+
+        public static boolean begins(byte[] head) {
+            return new String(head, StandardCharsets.ISO_8859_1).contains(Forward.class.getSimpleName());
+        }
+    }
 
     /** Asks a sequencer whether it is well. The reply is its instant, so followers read the log only when it has grown. */
     record Ping(String tableId) implements Message {}
@@ -144,6 +153,14 @@ public sealed interface Message {
     }
 
     record Report(String worker, long task, Result result) implements Message {}
+
+    /**
+     * Tells of an earlier worker on the sender's machine. The reply says whether a task that it had of the receiver's is still open.
+     *
+     * @param counts no other server has such a task
+     */
+    @Since(7)
+    record RanOutOfMemory(String worker, boolean counts) implements Message {}
 
     /** The worker was asked to stop, so its silence is no fault of its tasks. The reply says whether one of them is still wanted. */
     record Stopping(String worker) implements Message {}

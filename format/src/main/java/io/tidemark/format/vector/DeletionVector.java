@@ -29,6 +29,7 @@ public final class DeletionVector {
 
     static final int WINDOW_BYTES = 4 << 20;
 
+    private static final int ROWS_PER_STEP = 1 << 19;
     private static final int PIECE_BYTES = 16 << 10;
     private static final Envelope ENVELOPE = new Envelope("TMKV", 1);
 
@@ -90,6 +91,16 @@ public final class DeletionVector {
 
     /** A row that is in both keeps the earlier instant. The rows before the other's first cost no work. */
     public DeletionVector union(DeletionVector other) {
+        return union(other, rows -> {});
+    }
+
+    /** The same, for a result that is charged as it grows. It can be far larger than both, if their instants alternate. */
+    public DeletionVector unionIn(Allowance room, DeletionVector other) {
+        HighWater memory = memoryOfOne(room);
+        return union(other, rows -> memory.reach(rows.finish().memoryBytes()));
+    }
+
+    private DeletionVector union(DeletionVector other, Consumer<Appender> afterStep) {
         if (size() == 0 || other.size() == 0) {
             return size() == 0 ? other : this;
         }
@@ -103,7 +114,11 @@ public final class DeletionVector {
                     Math.min(
                             myNext <= theirNext ? instants.get(mine++) : Long.MAX_VALUE,
                             theirNext <= myNext ? other.instants.get(theirs++) : Long.MAX_VALUE));
+            if (all.instants.size() % ROWS_PER_STEP == 0) {
+                afterStep.accept(all);
+            }
         }
+        afterStep.accept(all);
         return all.finish();
     }
 
@@ -142,9 +157,13 @@ public final class DeletionVector {
 
     /** A long vector is never held in its stored form, which can be twenty times as large as the decoded one. */
     static DeletionVector read(ObjectStore store, Slice slice, Allowance room) {
-        HighWater memory = new HighWater(new HeapLimit("one file's deleted rows").on(room));
+        HighWater memory = memoryOfOne(room);
         return readInWindows(store, slice, rows -> memory.reach(rows.finish().memoryBytes()))
                 .finish();
+    }
+
+    private static HighWater memoryOfOne(Allowance room) {
+        return new HighWater(new HeapLimit("one file's deleted rows").on(room));
     }
 
     /** Throws what {@link #read} would for damage, but holds only one window's rows. */

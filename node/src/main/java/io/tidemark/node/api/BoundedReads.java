@@ -1,6 +1,7 @@
 package io.tidemark.node.api;
 
 import io.tidemark.core.Deadline;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.Requester;
 import io.tidemark.core.Scheduler;
 import io.tidemark.node.http.Exchange;
@@ -28,6 +29,11 @@ public final class BoundedReads {
         @Override
         public void stepAside() {
             exchange.stepAside();
+        }
+
+        @Override
+        public void awaitWhole(HeapAccount account) {
+            exchange.awaitMemory(account, exchange.sizeOf(account));
         }
 
         @Override

@@ -211,6 +211,11 @@ public final class Exchange {
         ticket.reserve(account, bytes, Deadline.LONGEST_IN_LINE);
     }
 
+    /** Its sender would only send it again, so it waits for most of the time that a worker gives a report. */
+    void awaitMemoryOfMessage(HeapAccount account, long bytes) {
+        ticket.reserve(account, bytes, Admission.PATIENCE.multipliedBy(4));
+    }
+
     public long sizeOf(HeapAccount account) {
         return ticket.sizeOf(account);
     }

@@ -117,7 +117,7 @@ public final class HttpTransport implements Transport, PeerIntroductions.Wire, A
         return Route.of("POST", path, Lane.INTERNAL, exchange -> {
             Protocol.check(exchange.header(Protocol.HEADER), exchange.clientAddress());
             exchange.setHeader(Protocol.HEADER, Protocol.VERSION);
-            exchange.send(MEDIA_TYPE, handler.apply(exchange.bodyBytes()));
+            exchange.send(MEDIA_TYPE, handler.apply(MessageBody.read(exchange)));
         });
     }
 
@@ -249,6 +249,9 @@ public final class HttpTransport implements Transport, PeerIntroductions.Wire, A
         if (reply.getCode() == HttpStatus.SC_OK) {
 
             return body;
+        }
+        if (reply.getCode() == HttpStatus.SC_REQUEST_TOO_LONG) {
+            throw new Transport.TooLong(url, new String(body, StandardCharsets.UTF_8));
         }
         if (reply.getCode() == HttpStatus.SC_UNAUTHORIZED) {
             warnOnce(url, "it refuses this node's token");

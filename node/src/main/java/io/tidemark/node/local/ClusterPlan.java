@@ -1,6 +1,7 @@
 package io.tidemark.node.local;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.node.ExitNotes;
 import io.tidemark.node.NodeCommand;
 import java.io.File;
 import java.io.IOException;
@@ -31,6 +32,7 @@ final class ClusterPlan {
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+ExitOnOutOfMemoryError",
+            ExitNotes.JVM_OPTION,
             "-XX:+UseCompactObjectHeaders",
             // Otherwise a busy disk can stall the JVM while it updates its counters in a mapped file.
             "-XX:+PerfDisableSharedMem");

@@ -10,7 +10,11 @@ import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Transport;
+import io.tidemark.engine.rpc.Message;
+import io.tidemark.engine.rpc.Result;
 import io.tidemark.node.api.BoundedReads;
+import io.tidemark.timeline.log.Smile;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -35,6 +39,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
@@ -446,9 +451,9 @@ class HttpServerTest {
         }
     }
 
-    /** Arrow writes its schema before any row, and that is held back. */
+    /** Arrow writes its schema before any row, and that is held back. A filter may send some rows, and then none. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 100})
+    @ValueSource(ints = {0, 100, 300 << 10})
     void aReadWithNothingToSendEndsWhenItsCallerLeaves(int heldBytes) throws Exception {
         Route silent = Route.of("GET", "/silent", Lane.SCAN, exchange -> {
             exchange.stream("text/csv").write(new byte[heldBytes]);
@@ -469,6 +474,28 @@ class HttpServerTest {
         caller.close();
 
         assertThat(entered.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+    }
+
+    @Test
+    void forwardsThatWaitForAReportLeaveRoomForIt() throws Exception {
+        server.serve(List.of(HttpTransport.route(message ->
+                Smile.read(message, Message.class) instanceof Message.Forward && hold() ? message : new byte[1])));
+        byte[] large = new byte[(int) MEMORY_BUDGET / 4];
+        byte[] forward = Smile.write(new Message.Forward("t", large, null));
+        Function<byte[], byte[]> report = value -> Smile.write(new Message.Report("w", 1, new Result(value, null)));
+        Duration timeout = Duration.ofMinutes(1);
+        try (HttpTransport peer = new HttpTransport(Security.NONE)) {
+            CompletableFuture<byte[]> waiting = scheduler.fork(() -> peer.call(url, forward, timeout));
+            assertThat(entered.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+
+            assertThatThrownBy(() -> peer.call(url, forward, timeout)).hasMessageContaining("overloaded");
+            assertThat(peer.call(url, report.apply(large), timeout)).hasSize(1);
+            assertThatThrownBy(() -> peer.call(url, report.apply(new byte[5 * large.length]), timeout))
+                    .isInstanceOf(Transport.TooLong.class);
+
+            release.complete(true);
+            assertThat(scheduler.await(waiting)).isEqualTo(forward);
+        }
     }
 
     /** Requests whose routes have begun, and whose clients then neither send nor read. */

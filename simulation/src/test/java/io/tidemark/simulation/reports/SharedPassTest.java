@@ -8,6 +8,8 @@ import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.AbortIndex;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +100,28 @@ class SharedPassTest {
             assertThat(story.state().index(stuck).building()).isTrue();
             story.cluster.faults().heal();
             story.awaitIndexes();
+        });
+    }
+
+    @Test
+    void aTaskWhoseWorkerHasDiedRunsAgainWithNoRider() {
+        onATable(story -> {
+            story.client.plan("id", List.of("id"), Layout.HASH, 40);
+            long rider = story.client.plan("tag", List.of("tag"), Layout.SORTED, 40);
+            Predicate<Call> ofRider = Story.workerStores(".run").and(call -> isOf(story, rider, call.subject()));
+            story.reach(story.hold(ofRider));
+            List<Machine> workers = story.cluster.machines().stream()
+                    .filter(machine -> !story.cluster.servers().contains(machine))
+                    .toList();
+            workers.forEach(Machine::crash);
+            story.client.execute(new AbortIndex(rider));
+            AtomicInteger writesOfRider = new AtomicInteger();
+            story.hold(call -> ofRider.test(call) && writesOfRider.incrementAndGet() < 0);
+            story.client.process().sleep(Duration.ofSeconds(10));
+            workers.forEach(Machine::restart);
+
+            story.await("the other build", () -> story.state().index("id").ready());
+            assertThat(writesOfRider).hasValue(0);
         });
     }
 

@@ -541,6 +541,7 @@ public final class Server implements AutoCloseable {
                 host.board()
                         .poll(poll, Machines.areOne(host.url(), poll.url()), queues.areTimed())
                         .with(queues.rooms(), host.placement().membership().agreedLevel());
+            case Message.RanOutOfMemory exit -> host.board().noteOutOfMemory(exit.worker(), exit.counts());
             case Message.Stopping stopping -> host.board().noteStopping(stopping.worker());
             case Message.Report report -> {
                 Message.Report heard = MissingFileCheck.at(report, host.node().store());

@@ -6,7 +6,9 @@ import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Transport;
 import io.tidemark.engine.dispatch.TaskBoard;
+import io.tidemark.engine.rpc.Failure;
 import io.tidemark.engine.rpc.Machines;
 import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.rpc.Result;
@@ -181,6 +183,9 @@ final class ServerLink {
             try {
                 report.send(node.transport(), url, CALL_TIMEOUT, Boolean.class);
                 return;
+            } catch (Transport.TooLong refusal) {
+                Failure failure = new Failure(ErrorCode.TOO_LARGE, refusal.getMessage(), null);
+                report = new Message.Report(worker, report.task(), Result.of(failure));
             } catch (TidemarkException unreachable) {
                 lifetime.pause(RETRY_PAUSE);
             }

@@ -52,6 +52,11 @@ public final class Worker implements AutoCloseable {
         this.lifetime = new Lifetime(node.scheduler());
     }
 
+    /** Each life of a process has another. */
+    public String name() {
+        return name;
+    }
+
     public void start() {
         long startNanos = node.scheduler().nanoTime();
         AtomicLong servedNanos = new AtomicLong(startNanos);
