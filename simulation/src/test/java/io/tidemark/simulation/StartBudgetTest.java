@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
 import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.cluster.server.Caller;
@@ -25,7 +26,9 @@ import io.tidemark.iceberg.follow.IcebergSources;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.iceberg.transfer.ImportRequest;
 import io.tidemark.iceberg.transfer.Importer;
+import io.tidemark.store.ObjectEnd;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.PackedFiles;
 import io.tidemark.timeline.state.Retention;
@@ -54,6 +57,7 @@ import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.inmemory.InMemoryCatalog;
@@ -62,6 +66,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The round trips in turn from {@code import} or {@code follow} with two indexes to the first task of their backfill. */
 @SuppressWarnings("NullAway.Init")
@@ -92,7 +97,11 @@ class StartBudgetTest {
     private final CompletableFuture<Boolean> firstTask = new CompletableFuture<>();
     private int files = 12;
     private int slots = 2;
+    private int commits = 12;
+    private int filesPerPage = PackedFiles.MOST_FILES;
     private boolean sawShares;
+    private boolean sawSlices;
+    private int endsRead;
     private int budget = BUDGET;
     private Turns turns;
     private TableMetadata source;
@@ -140,6 +149,44 @@ class StartBudgetTest {
         budget = 2 * BUDGET;
         aFollowedTableOfUpserts(Turns.StoreKind.AWS, 0);
         assertThat(sawShares).isTrue();
+    }
+
+    @Test
+    void aLargeManifestIsReadInSlices() {
+        files = 2 * PackedFiles.MOST_FILES + 12;
+        commits = 1;
+        slots = 24;
+        budget = 2 * BUDGET;
+
+        aFollowedTableOfUpserts(Turns.StoreKind.AWS, 0);
+
+        assertThat(sawSlices).isTrue();
+    }
+
+    /** The server would otherwise withdraw running tasks, and read their files again. */
+    @Test
+    void anImportLeavesItsFootersToWorkersThatAnswer() {
+        files = 2 * PackedFiles.MOST_FILES;
+        slots = 8;
+        budget = 3 * BUDGET;
+
+        anImport(Turns.StoreKind.AWS, 0);
+
+        assertThat(endsRead).isEqualTo(files);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theCustomersNumberOfPagesIsRecordedInFewSlots(boolean followed) {
+        filesPerPage = 2;
+        files = 120 * filesPerPage;
+        slots = 200;
+
+        if (followed) {
+            aFollowedTableOfUpserts(Turns.StoreKind.AWS, 0);
+        } else {
+            anImport(Turns.StoreKind.AWS, 0);
+        }
     }
 
     static Stream<Arguments> storesAndNames() {
@@ -195,6 +242,7 @@ class StartBudgetTest {
                 byte[] reply = node.transport().call(url, message, timeout);
                 String text = new String(reply, StandardCharsets.ISO_8859_1);
                 sawShares |= text.contains("shareOfAPage");
+                sawSlices |= text.contains("ReadManifests") && text.contains("range");
                 if (text.contains(IndexFiles.class.getSimpleName())) {
                     firstTask.complete(true);
                 }
@@ -207,7 +255,15 @@ class StartBudgetTest {
             }
         };
         IcebergSources iceberg = new IcebergSources(Map.of(), node.store(), Turns.IMPORTS, node.scheduler());
-        return new NodeContext(node.scheduler(), node.store(), node.cache(), watching, node.metrics(), node.settings())
+        ObjectStore counting = new ForwardingStore(node.store()) {
+            @Override
+            public Optional<ObjectEnd> readEnd(String location, int bytes) {
+                endsRead++;
+                return super.readEnd(location, bytes);
+            }
+        };
+        Settings settings = node.settings().with(Map.of("page_files", Integer.toString(filesPerPage)));
+        return new NodeContext(node.scheduler(), counting, node.cache(), watching, node.metrics(), settings)
                 .following(new Sources() {
                     @Override
                     public SourceHead look(SourceName name) {
@@ -254,10 +310,11 @@ class StartBudgetTest {
                                         Types.NestedField.optional(2, "town", Types.StringType.get())),
                                 Set.of(1)))
                 .withLocation(Turns.LAKE + "parcels")
+                .withProperty(TableProperties.MANIFEST_COMPRESSION, "uncompressed")
                 .create();
         // A folder's reads wait for nothing but a core, so it is asked for only four manifests at a time.
         for (List<ParquetSource> some :
-                Groups.ofSize(writeFiles(), store == Turns.StoreKind.FOLDER ? files : files / 12)) {
+                Groups.ofSize(writeFiles(), store == Turns.StoreKind.FOLDER ? files : files / commits)) {
             RowDelta upsert = table.newRowDelta();
             for (ParquetSource file : some) {
                 ParquetSource keys = write(

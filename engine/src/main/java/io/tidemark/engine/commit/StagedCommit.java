@@ -17,6 +17,7 @@ import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.PackedFiles;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.ReceiptKey;
+import io.tidemark.timeline.state.ReceiptRun;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -29,7 +30,9 @@ record StagedCommit(Term term, Committed whole, WipeGuard guard, RetiredStores r
     private static final int PAGES_PER_BATCH = 4;
 
     /** No writer waits behind those of a table's first commit. */
-    private static final int PAGES_PER_FIRST_BATCH = 32;
+    private static final int PAGES_PER_FIRST_BATCH = 128;
+
+    private static final int FIRST_PAGES_PACKED_AT_ONCE = 8;
 
     /** Each later commit of files reads a page of each run of receipts, so fewer go into the state. */
     private static final int MOST_PAGES_OF_RECEIPTS = 4;
@@ -53,20 +56,26 @@ record StagedCommit(Term term, Committed whole, WipeGuard guard, RetiredStores r
     private Outcome recordUnder(Job job, int pageFiles) {
         List<List<DataFile>> pages = Groups.ofSize(
                 whole.filesBeforeTheirInstant(term.state(), term.scheduler().nowMillis()), pageFiles);
-        stage(job, pages);
         List<String> files = whole.claim().files();
         // Cleanup looks only in the state for the receipts of the files that it may delete.
         if (files.size() <= MOST_PAGES_OF_RECEIPTS * pageFiles
                 || !files.stream().allMatch(Locations::isUri)) {
+            stage(job, pages);
             return guard.record(whole.with(new StagedParts(job.pin(), pages.size(), null, null)), retired);
         }
+        CompletableFuture<?> staging = term.scheduler().fork(() -> {
+            stage(job, pages);
+            return true;
+        });
         List<ReceiptKey> keys =
                 files.stream().map(ReceiptKey::of).sorted(ReceiptKey.ORDER).toList();
+        ReceiptRun receipts = new ReceiptArchiver(term).storeAhead(job, keys);
+        term.scheduler().await(staging);
         return guard.record(
                 whole.with(new StagedParts(
                         job.pin(),
                         pages.size(),
-                        new ReceiptArchiver(term).storeAhead(job, keys),
+                        receipts,
                         key -> Collections.binarySearch(keys, key, ReceiptKey.ORDER) >= 0)),
                 retired);
     }
@@ -74,9 +83,12 @@ record StagedCommit(Term term, Committed whole, WipeGuard guard, RetiredStores r
     private void stage(Job job, List<List<DataFile>> pages) {
         Intake.Plan plan = new Intake.Plan(0, "", whole.parts().size());
         Deque<CompletableFuture<Outcome>> sent = new ArrayDeque<>();
-        int perBatch = Committed.neverWritten(term.state()) ? PAGES_PER_FIRST_BATCH : PAGES_PER_BATCH;
+        boolean first = Committed.neverWritten(term.state());
+        int perBatch = first ? PAGES_PER_FIRST_BATCH : PAGES_PER_BATCH;
+        List<PackedFiles> packed = term.scheduler()
+                .map(pages, first ? FIRST_PAGES_PACKED_AT_ONCE : 1, page -> PackedFiles.of(page, _ -> null));
         for (int number = 0; number < pages.size(); number++) {
-            FilesStaged step = new FilesStaged(job.pin(), plan, number, PackedFiles.of(pages.get(number), _ -> null));
+            FilesStaged step = new FilesStaged(job.pin(), plan, number, packed.get(number));
             if (sent.size() == perBatch) {
                 job.await(sent.remove());
             }

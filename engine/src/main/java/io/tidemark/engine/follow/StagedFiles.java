@@ -44,9 +44,13 @@ import org.slf4j.LoggerFactory;
 final class StagedFiles implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StagedFiles.class);
     private static final int PAGES_PER_BATCH = 32;
+
+    /** Pages that advance together end together, and no read waits behind those of a table's first snapshot. */
+    private static final int MOST_PAGES_PER_FIRST_BATCH = 128;
+
     private static final int TASKS_PER_SLOT = 2;
 
-    private static final int FILES_PER_SHARE = 2 * FooterPacks.FILES_PER_PACK;
+    private static final int FILES_PER_SHARE = FooterPacks.FILES_PER_PACK;
 
     private final Term term;
     private final Workers workers;
@@ -60,6 +64,7 @@ final class StagedFiles implements AutoCloseable {
     private final Set<CompletableFuture<Result>> submitted = new LinkedHashSet<>();
     private boolean closed;
     private final Deque<CompletableFuture<Outcome>> recording = new ArrayDeque<>();
+    private int mostRecording = PAGES_PER_BATCH;
     private int pages;
     private int reusedPages;
 
@@ -157,12 +162,19 @@ final class StagedFiles implements AutoCloseable {
                 && term.state().files().stagedBy(Intake.FOLLOWER).get(pages) instanceof FilePage staged
                 && staged.files().equals(page);
         if (!there) {
-            if (recording.size() == PAGES_PER_BATCH) {
+            // Those that were still being read have had room in the heap until now.
+            mostRecording = Math.max(
+                    mostRecording, isFirstSnapshot() ? Math.min(running.size(), MOST_PAGES_PER_FIRST_BATCH) : 0);
+            if (recording.size() == mostRecording) {
                 term.scheduler().await(recording.remove());
             }
             recording.add(term.sequencer().submit(new FilesStaged(Intake.FOLLOWER, plan, pages, page), Duration.ZERO));
         }
         pages++;
+    }
+
+    private boolean isFirstSnapshot() {
+        return Objects.requireNonNull(term.state().following()).position() == null;
     }
 
     /** With no sequence number, an entry of another snapshot may be another file. */

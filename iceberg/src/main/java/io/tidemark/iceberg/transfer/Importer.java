@@ -177,7 +177,8 @@ public final class Importer {
             requested.put(ServedProperties.KEY, key);
         }
         TableHeader plain = TableHeaders.of(id, request.table(), foreign.schema(), foreign.lastColumnId(), requested);
-        String pathColumns = PathColumns.adding("", foreign.files().stream().map(ForeignTable.File::binding));
+        String pathColumns = PathColumns.adding(
+                "", foreign.files().stream().map(ForeignTable.File::binding).distinct());
         TableHeader header = plain.withProperties(plain.properties()
                 .plusAll(found)
                 .plusAll(pathColumns.isEmpty() ? Map.of() : Map.of(PathColumns.PROPERTY, pathColumns)));
