@@ -7,8 +7,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rows how many rows end in it. The keys of one more may follow theirs, and go on in the next batch.
  * @param keyRows the row of each key, in order, or null if each row has one
+ * @param gap 0, but for a consumer that has asked for gaps. Each key then begins this many bytes after its offset.
  */
-public record KeyBatch(byte[] bytes, int[] offsets, int count, int rows, int @Nullable [] keyRows) {
+public record KeyBatch(byte[] bytes, int[] offsets, int count, int rows, int @Nullable [] keyRows, int gap) {
+    public KeyBatch(byte[] bytes, int[] offsets, int count, int rows, int @Nullable [] keyRows) {
+        this(bytes, offsets, count, rows, keyRows, 0);
+    }
+
     public KeyBatch(byte[] bytes, int[] offsets, int count) {
         this(bytes, offsets, count, count, null);
     }

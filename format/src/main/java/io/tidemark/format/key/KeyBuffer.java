@@ -182,7 +182,7 @@ public final class KeyBuffer {
     public void putBytes(byte[] source, int start, int length, boolean last) {
         if (last) {
             reserve(length + 1L);
-            if (length == 0 || source[start] == 0) {
+            if (needsLeadingZero(source, start, start + length)) {
                 bytes[size++] = 0;
             }
             size = copy(source, start, length, bytes, size);
@@ -353,10 +353,24 @@ public final class KeyBuffer {
 
     private static int copyAsLast(byte[] source, int start, int end, byte[] target, int offset) {
         int at = offset;
-        if (start == end || source[start] == 0) {
+        if (needsLeadingZero(source, start, end)) {
             target[at++] = 0;
         }
         return copy(source, start, end - start, target, at);
+    }
+
+    private static boolean needsLeadingZero(byte[] source, int start, int end) {
+        return start == end || source[start] == 0;
+    }
+
+    /** Whether {@link #putAll(byte[], int[], int, int, int)} would only copy these values. */
+    public static boolean areOwnKeys(byte[] source, int[] bounds, int gap, int from, int to) {
+        for (int i = from; i < to; i++) {
+            if (needsLeadingZero(source, bounds[i] + gap, bounds[i + 1])) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static long bytesOfPicked(int[] bounds, int[] indexes, int from, int to) {

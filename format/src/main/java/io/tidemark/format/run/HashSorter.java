@@ -76,14 +76,14 @@ final class HashSorter implements EntrySorter {
         }
         for (int first = from; first < to; first += BATCH) {
             int count = Math.min(BATCH, to - first);
-            hash(rows.bytes(), rows.offsets(), first, count);
+            hash(rows.bytes(), rows.offsets(), rows.gap(), first, count);
             deal(hashes, 0, count);
         }
     }
 
-    private void hash(byte[] bytes, int[] offsets, int first, int count) {
+    private void hash(byte[] bytes, int[] offsets, int gap, int first, int count) {
         for (int i = 0; i < count; i++) {
-            hashes[i] = KeyHash.of(bytes, offsets[first + i], offsets[first + i + 1]);
+            hashes[i] = KeyHash.of(bytes, offsets[first + i] + gap, offsets[first + i + 1]);
         }
     }
 

@@ -158,7 +158,9 @@ public final class RunWriter {
         ReadAhead scans = new ReadAhead(scheduler, store.distance(), files, scanOf);
         List<ExternalSort.FileKeys> keys = files.stream()
                 .map(file -> new ExternalSort.FileKeys(
-                        file.location(), file.rows(), sink -> runCounted(scans.next(), 0, Integer.MAX_VALUE, sink)))
+                        file.location(),
+                        file.rows(),
+                        sink -> runCounted(index, scans.next(), 0, Integer.MAX_VALUE, sink)))
                 .toList();
         return sort.storing(shape).sort(index.layout(), keys, use, newLocation, computed);
     }
@@ -167,7 +169,10 @@ public final class RunWriter {
      * A file's pages cannot be made smaller, so caches, sorts and merges make do with less. A worker's slots bound the sum of usual
      * files, which therefore never wait. One that takes more waits for that like any reader.
      */
-    private void runCounted(KeyScan scan, int from, int to, Consumer<KeyBatch> sink) {
+    private void runCounted(IndexSpec index, KeyScan scan, int from, int to, Consumer<KeyBatch> sink) {
+        if (index.layout() == Layout.HASH) {
+            scan.leavingGaps();
+        }
         try (Heap.Claim pages = scheduler.heap().claim(HeapAccount.BUILD_BUFFERS);
                 ReadRoom beyond = ReadRoom.ofReader(scheduler)) {
             HighWater claimed = new HighWater(bytes -> {
@@ -188,7 +193,9 @@ public final class RunWriter {
     /** The shards for some rows of a piece that covers one file. Those of all its rows, in their order, make the piece. */
     public List<Shard> indexRows(IndexSpec index, ParquetSource file, int from, int to, Supplier<String> newLocation) {
         ExternalSort.FileKeys keys = new ExternalSort.FileKeys(
-                file.location(), to - from, sink -> runCounted(index.entries(parquet.open(file)), from, to, sink));
+                file.location(),
+                to - from,
+                sink -> runCounted(index, index.entries(parquet.open(file)), from, to, sink));
         return sort.storing(EntryShape.of(index)).extend(index.layout(), from, keys, newLocation);
     }
 }

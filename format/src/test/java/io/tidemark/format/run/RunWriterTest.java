@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
+import io.tidemark.format.key.KeyBatchBuilder;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullAndEmptySource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RunWriterTest {
@@ -49,6 +51,35 @@ class RunWriterTest {
             assertThat(found)
                     .isEqualTo(LongStream.range(0, (long) count * ROWS).boxed().toList());
         }
+    }
+
+    /** Most batches are hashed in their page, and the one with the odd value is encoded first. */
+    @ParameterizedTest
+    @NullAndEmptySource
+    @ValueSource(strings = {"usual", "\0 first", "\0"})
+    void aFilesHashesAreThoseOfItsRowsKeys(String odd) {
+        List<Column> columns = List.of(new Column(1, "id", Type.Primitive.STRING, false));
+        KeyBatchBuilder keys = new KeyBatchBuilder(columns, columns);
+        ParquetSource file;
+        try (Upload upload = store.upload("file")) {
+            ParquetWriter writer = new ParquetWriter(columns, upload);
+            for (int i = 0; i < 20_000; i++) {
+                Object[] row = {i == 9_000 ? odd : "id " + i};
+                writer.write(row);
+                keys.add(row);
+            }
+            file = writer.finish("file");
+            upload.finish();
+        }
+        RunBuilder expected = new RunBuilder(Layout.HASH);
+        expected.add(keys.batch());
+
+        try (SystemScheduler scheduler = new SystemScheduler()) {
+            new RunWriter(store, scheduler, new ParquetFiles(store, scheduler, new ReadCache(scheduler, 1 << 20)))
+                    .index(new IndexSpec(1, Layout.HASH, columns), List.of(file), RunUse.FINAL, () -> "run");
+        }
+
+        assertThat(store.get("run")).isEqualTo(expected.finish().bytes());
     }
 
     private ParquetSource ascendingFile(int number) {

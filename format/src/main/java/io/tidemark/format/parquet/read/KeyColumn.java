@@ -39,6 +39,7 @@ final class KeyColumn {
     /** In a list, the first key of each row that has begun among the present keys. */
     private int[] rowStarts = {};
 
+    private int[] boundsInPlace = {};
     private int rowsWanted;
     private int rowsBegun;
     private boolean rowsEnded;
@@ -164,6 +165,27 @@ final class KeyColumn {
         }
         showKeys();
         return keys;
+    }
+
+    /** In place of {@link #encode}, shows the keys in their page, with the lengths as gaps. Null if they need encoding. */
+    @Nullable
+    KeyBatch takeInPlace(int rows) {
+        Page page = pages == null || inner != null || flat == null ? null : pages.page();
+        if (page == null
+                || page.usesDictionary()
+                || page.nextNull(entry, entry + rows) < entry + rows
+                || !picksFrom(page.values())
+                || !KeyBuffer.areOwnKeys(
+                        page.values().bytes(), page.values().bounds(), Integer.BYTES, value, value + rows)) {
+            return null;
+        }
+        if (boundsInPlace.length <= rows) {
+            boundsInPlace = new int[rows + 1];
+        }
+        System.arraycopy(page.values().bounds(), value, boundsInPlace, 0, rows + 1);
+        entry += rows;
+        value += rows;
+        return new KeyBatch(page.values().bytes(), boundsInPlace, rows, rows, null, Integer.BYTES);
     }
 
     boolean inList() {

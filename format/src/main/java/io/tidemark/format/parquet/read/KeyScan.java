@@ -45,6 +45,7 @@ public final class KeyScan {
     private final @Nullable KeySplitter splitter;
     private final Scheduler scheduler;
     private long preloadedBytes;
+    private boolean leavesGaps;
 
     /** Until it runs, what it has read is within the budget of whoever reads ahead. */
     private Allowance account = bytes -> preloadedBytes += bytes;
@@ -116,6 +117,12 @@ public final class KeyScan {
         return this;
     }
 
+    /** For a consumer that heeds {@link KeyBatch#gap}, which spares a copy of most text. */
+    public KeyScan leavingGaps() {
+        leavesGaps = elements == null && columns.size() == 1;
+        return this;
+    }
+
     /** Reads the stored bytes now, if they are this few, so that {@link #run} need not wait for the store. */
     public KeyScan preload(long maxBytes) {
         groups.preload(maxBytes);
@@ -177,6 +184,11 @@ public final class KeyScan {
     }
 
     private void encode(int position, int rows, Consumer<KeyBatch> consumer) {
+        KeyBatch inPlace = leavesGaps ? columns.get(0).takeInPlace(rows) : null;
+        if (inPlace != null) {
+            consumer.accept(inPlace);
+            return;
+        }
         List<KeyColumn> carried = columns.subList(keyColumns, columns.size());
         if (elements != null) {
             joinElements(
