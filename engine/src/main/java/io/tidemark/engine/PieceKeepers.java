@@ -14,6 +14,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one process knows of the workers that keep a backfill's pieces. */
@@ -36,6 +38,8 @@ public final class PieceKeepers {
     private final Map<String, Long> shunnedUntilNanos = new ConcurrentHashMap<>();
     private final Set<String> answering = ConcurrentHashMap.newKeySet();
     private final Set<String> greeted = ConcurrentHashMap.newKeySet();
+    private final Map<String, Integer> openCalls = new ConcurrentHashMap<>();
+    private final AtomicInteger allOpenCalls = new AtomicInteger();
     private volatile @Nullable Set<String> present;
 
     public PieceKeepers(Scheduler scheduler, @Nullable String url) {
@@ -95,6 +99,26 @@ public final class PieceKeepers {
         if (before != null) {
             scheduler.awaitDone(before, LONGEST_WAIT_FOR_A_TURN);
         }
+    }
+
+    public <R> R call(String keeper, Supplier<R> call) {
+        openCalls.merge(keeper, 1, Integer::sum);
+        allOpenCalls.incrementAndGet();
+        try {
+            return call.get();
+        } finally {
+            allOpenCalls.decrementAndGet();
+            openCalls.compute(keeper, (_, calls) -> calls == null || calls == 1 ? null : calls - 1);
+        }
+    }
+
+    /**
+     * Whether far more calls wait for this keeper than for the others. Every merge needs every keeper, so the slowest would set
+     * the pace of all. Chance alone makes this true for up to one call in 25.
+     */
+    public boolean isBackedUp(String keeper) {
+        double usual = (double) allOpenCalls.get() / Math.max(1, answering.size());
+        return openCalls.getOrDefault(keeper, 0) >= 1.5 + 2 * usual;
     }
 
     public void shun(String keeper) {

@@ -163,8 +163,8 @@ final class Passes {
                 return CompletableFuture.completedFuture(pieceOf(List.of(), new Shards(List.of())));
             }
             CompletableFuture<List<Offer>> riders = new CompletableFuture<>();
-            CompletableFuture<Shards> task = job.runLate(() -> depart(files.get(), riders), Shards.class, group);
-            noLongerNeeded.thenRun(() -> task.cancel(false));
+            CompletableFuture<Shards> task =
+                    job.runLate(() -> depart(files.get(), riders), Shards.class, group, noLongerNeeded);
             task.handle((written, _) -> Optional.ofNullable(written))
                     .thenAcceptBoth(
                             riders,

@@ -52,6 +52,7 @@ public final class PieceExchange {
     private static final Duration MOST_PATIENCE = Duration.ofSeconds(20);
     private static final Duration BETWEEN_DOUBTS = Duration.ofMillis(250);
     private static final int PARALLEL_REQUESTS = 16;
+    private static final int PARALLEL_READS_OF_THE_STORE = 4;
     private static final int GREETINGS_PER_TASK = 4;
     private static final double BYTES_PER_REQUEST = 2 << 20;
 
@@ -202,14 +203,25 @@ public final class PieceExchange {
             Duration least = LEAST_PATIENCE.plusNanos(PATIENCE_NANOS_PER_BYTE * bytes);
             Duration most = least.plus(
                     Collections.min(List.of(MOST_PATIENCE, PATIENCE_PER_SLICE.multipliedBy(reads.size() - 1L))));
-            CompletableFuture<byte[]> reply =
-                    node.scheduler().fork(() -> node.transport().askWorker(keeper, PieceReply.request(reads), most));
+            CompletableFuture<byte[]> reply = node.scheduler()
+                    .fork(() -> node.pieces()
+                            .call(keeper, () -> node.transport().askWorker(keeper, PieceReply.request(reads), most)));
             for (Duration wait = least; !node.scheduler().awaitDone(reply, wait); wait = BETWEEN_DOUBTS) {
                 if (!node.pieces().isOnlySlow(keeper)) {
                     throw ErrorCode.UNAVAILABLE.error("Worker " + keeper + " does not answer");
                 }
             }
             return node.scheduler().await(reply);
+        }
+
+        private boolean filledFromStore(List<Read> reads) {
+            try {
+                node.scheduler().map(reads, PARALLEL_READS_OF_THE_STORE, read -> read.fillFrom(inner));
+                return true;
+            } catch (TidemarkException e) {
+                LOG.debug("A merge waits for a busy keeper after all: {}", e.getMessage());
+                return false;
+            }
         }
 
         /** Returns whether it answered. */
@@ -220,6 +232,9 @@ public final class PieceExchange {
             }
             if (!node.pieces().isThere(keeper)) {
                 return false;
+            }
+            if (node.pieces().isBackedUp(keeper) && filledFromStore(reads)) {
+                return true;
             }
             byte[] reply;
             try {

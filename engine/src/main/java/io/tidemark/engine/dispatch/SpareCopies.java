@@ -44,7 +44,9 @@ final class SpareCopies {
                 TaskGroup group = ticket.group;
                 if (!ticket.queued
                         && ticket.running < MOST_COPIES
-                        && ((mayBeLost && ticket.running == 1 && runDry.contains(group.lane))
+                        && (((mayBeLost || group.hasFoundSlow(seat.worker))
+                                        && ticket.running == 1
+                                        && runDry.contains(group.lane))
                                 || (crowded
                                         && runDry.contains(group.lane)
                                         && ticket.running == 1

@@ -115,6 +115,19 @@ public final class TaskBoard implements StoreQueues.Workers {
         return ticket.result;
     }
 
+    /** Making one task can make another needless. An idle worker would take that before its future could be cancelled. */
+    public synchronized CompletableFuture<Result> submitUnless(
+            CompletableFuture<?> needless,
+            String tableId,
+            String owner,
+            Supplier<? extends Task<?>> task,
+            TaskGroup group) {
+        CompletableFuture<Result> result =
+                needless.isDone() ? new CompletableFuture<>() : submit(tableId, owner, task, group, null);
+        needless.thenRun(() -> result.cancel(false));
+        return result;
+    }
+
     /** Says that the group gets no more tasks, so that its last ones are run again sooner. */
     public synchronized void seal(TaskGroup group) {
         group.sealed = true;
@@ -304,7 +317,7 @@ public final class TaskBoard implements StoreQueues.Workers {
                 result = Result.of(verdict.get());
             }
             nanos = now - lease.startNanos();
-            ticket.group.finished(nanos);
+            ticket.group.finished(seat.worker, nanos);
             release(seat, report.task());
             fill(seat, Spread.EVEN);
         }

@@ -2,7 +2,10 @@ package io.tidemark.engine.dispatch;
 
 import io.tidemark.engine.task.Lane;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Set;
 
 /** Tasks of a like size, whose usual duration shows which one is slow. Guarded by the board. */
@@ -29,6 +32,7 @@ public final class TaskGroup {
     int mostWorkers = ALL_WORKERS;
 
     final Set<String> doneBy = new HashSet<>();
+    private final Map<String, LongSummaryStatistics> nanosByWorker = new HashMap<>();
     long submitted;
     boolean sealed;
     private boolean onePass;
@@ -76,7 +80,12 @@ public final class TaskGroup {
         return this;
     }
 
-    void finished(long nanos) {
+    void finished(String worker, long nanos) {
+        if (weight > 0) {
+            nanosByWorker
+                    .computeIfAbsent(worker, _ -> new LongSummaryStatistics())
+                    .accept(nanos);
+        }
         finished++;
         totalNanos += nanos;
     }
@@ -96,6 +105,13 @@ public final class TaskGroup {
     /** The usual time is that on a full worker. An empty one takes a fraction of it, so it may well overtake a task that is not late yet. */
     boolean mayBeOvertaken(long nanos) {
         return (onePass || (sealed && lane == Lane.BUILD)) && hasFewLeft() && nanos > MIN_SLOW_NANOS;
+    }
+
+    /** A last task on such a worker will be late, and a copy that waited for that to show would end late too. */
+    boolean hasFoundSlow(String worker) {
+        return sealed
+                && nanosByWorker.get(worker) instanceof LongSummaryStatistics its
+                && its.getAverage() > SLOW_FACTOR_OF_LAST_TASKS * totalNanos / finished;
     }
 
     private boolean hasFewLeft() {

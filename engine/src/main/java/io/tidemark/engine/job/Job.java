@@ -115,8 +115,9 @@ public final class Job implements AutoCloseable {
     }
 
     /** For a task that is made only when a worker takes it, and anew after a try that went wrong. That must not wait. */
-    public <R> CompletableFuture<R> runLate(Supplier<Task<R>> task, Class<R> resultType, TaskGroup group) {
-        return watch(term.board().submit(snapshot.id(), owner, task, group, null), resultType);
+    public <R> CompletableFuture<R> runLate(
+            Supplier<Task<R>> task, Class<R> resultType, TaskGroup group, CompletableFuture<?> needless) {
+        return watch(term.board().submitUnless(needless, snapshot.id(), owner, task, group), resultType);
     }
 
     private <R> CompletableFuture<R> watch(CompletableFuture<Result> result, Class<R> resultType) {

@@ -447,6 +447,50 @@ class TaskBoardTest {
     }
 
     @Test
+    void theLastTasksOfAWorkerThatHasBeenSlowAreCopiedAtOnce() {
+        TaskGroup group = TaskGroup.sharing(Lane.BUILD, 1);
+        IntStream.range(0, 40).forEach(_ -> board.submit(TASK, group));
+        board.seal(group);
+        List<Message.Assignment> ofSlow = poll("slow");
+        List<Message.Assignment> ofQuick = poll("quick");
+        clock.pass(Duration.ofSeconds(1));
+        finish("quick", ofQuick);
+        clock.pass(Duration.ofSeconds(1));
+        finish("slow", ofSlow);
+        board.review();
+        assertThat(board.queued(Lane.BUILD)).isEqualTo(20);
+        assertThat(poll("slow")).hasSize(10);
+        assertThat(poll("quick")).hasSize(10);
+
+        board.review();
+
+        assertThat(board.queued(Lane.BUILD)).isEqualTo(10);
+    }
+
+    @Test
+    void anIdleWorkerGetsNoTaskThatAnotherHasMadeNeedless() {
+        CompletableFuture<Void> needless = new CompletableFuture<>();
+        List<CompletableFuture<Result>> results = new ArrayList<>();
+        List<String> given = new ArrayList<>();
+        whilePolling(List.of("http://a:1", "http://b:1"), given, () -> {
+            TaskGroup group = new TaskGroup(Lane.BUILD);
+            board.submit(
+                    "",
+                    "",
+                    () -> {
+                        needless.complete(null);
+                        return TASK;
+                    },
+                    group,
+                    null);
+            results.add(board.submitUnless(needless, "", "", () -> TASK, group));
+        });
+
+        assertThat(given).hasSize(1);
+        assertThat(results.getFirst()).isCancelled();
+    }
+
+    @Test
     void tasksStandStillFromAPartsBeginningUntilItsCommitHasEnded() {
         Set<Long> running = oneTaskOn("worker");
         assertThat(standstill("worker", running)).isZero();

@@ -1,5 +1,6 @@
 package io.tidemark.format.run;
 
+import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.util.List;
 
@@ -26,6 +27,12 @@ public interface Prefetch {
 
         public boolean filled() {
             return filled;
+        }
+
+        public Read fillFrom(ObjectStore store) {
+            store.read(slice, null, target, offset);
+            filled = true;
+            return this;
         }
 
         public void fillFrom(byte[] source, int start) {

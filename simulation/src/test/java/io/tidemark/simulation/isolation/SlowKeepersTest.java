@@ -33,6 +33,7 @@ class SlowKeepersTest {
     private final World world = new World(1, null);
     private final SimulatedProcess process = new SimulatedProcess(world, new Faults(world), "merger");
     private final Map<String, Duration> delays = new HashMap<>();
+    private final Map<String, Integer> calls = new HashMap<>();
     private int inFlight;
     private int mostInFlight;
 
@@ -45,6 +46,7 @@ class SlowKeepersTest {
         @Override
         public byte[] askWorker(String keeper, byte[] message, Duration timeout) {
             Duration delay = delays.getOrDefault(keeper, Duration.ofMillis(100));
+            calls.merge(keeper, 1, Integer::sum);
             mostInFlight = Math.max(mostInFlight, ++inFlight);
             process.sleep(delay.compareTo(timeout) < 0 ? delay : timeout);
             inFlight--;
@@ -75,6 +77,28 @@ class SlowKeepersTest {
         KEEPERS.subList(0, 20).forEach(keeper -> delays.put(keeper, Duration.ofSeconds(8)));
 
         world.runUntil(process.launch(() -> assertThat(fetchARange()).allMatch(Prefetch.Read::filled)));
+    }
+
+    @Test
+    void theStoreTakesTheCallsThatASlowKeeperHasNoTimeFor() {
+        String slow = KEEPERS.getFirst();
+        delays.put(slow, Duration.ofSeconds(8));
+        IntStream.range(0, SLICES_PER_KEEPER).forEach(piece -> node.store().put(slow + "/" + piece, new byte[] {1}));
+
+        world.runUntil(process.launch(() -> process.map(
+                KEEPERS.subList(0, 8), 8, _ -> assertThat(fetchARange()).allMatch(Prefetch.Read::filled))));
+
+        assertThat(calls.get(slow)).isLessThanOrEqualTo(3);
+    }
+
+    @Test
+    void aSlowKeeperIsAskedForWhatTheStoreDoesNotGive() {
+        delays.put(KEEPERS.getFirst(), Duration.ofSeconds(8));
+
+        world.runUntil(process.launch(() -> process.map(
+                KEEPERS.subList(0, 8), 8, _ -> assertThat(fetchARange()).allMatch(Prefetch.Read::filled))));
+
+        assertThat(calls.get(KEEPERS.getFirst())).isEqualTo(8);
     }
 
     @Test
