@@ -63,7 +63,7 @@ A reader that is dropped before its end without `close` keeps its claim until it
 ## What remains
 
 - **Messages between nodes** are in no account: `Lane.INTERNAL` claims nothing. One account for all of them is wrong. A forwarded import would hold it while it waits for its workers' reports, which need it too. So a message must show its kind before its body is read, and forwards and reports need an account each.
-- **Open tables, sources' metadata and thread stacks** are in no account. Nor are a deletion's new vector, what a sort reads ahead, a run's encoder, or the pieces that travel inside tasks.
+- **Thread stacks** are in no account, though [they no longer grow with the tables](what-a-table-costs-a-server.md). Nor are a deletion's new vector, what a sort reads ahead, a run's encoder, or the pieces that travel inside tasks.
 - **A task that exhausts a heap** still fails no index, and keeps its riders. A worker should report the cause of its last exit, and `Ticket` should make the task anew for each try.
 - **An update keeps its memory while it waits for a deletion.** If it leads, other large commits get 503 after 30 s.
 - **Work holds a turn while it waits for the store.** A store that hangs therefore holds up the large work of other stores, as it did before.

@@ -114,7 +114,7 @@ def case(site):
         lags = {kind: sorted(lag for letter, lag in catalog.lags if letter == kind[0]) for kind in ("busy", "resting")}
         shown = {kind: (len(each), round(each[len(each) // 2], 1), round(each[-1], 1)) for kind, each in lags.items() if each}
         oldest = max([time.monotonic() - made for made in list(catalog.unseen.values())], default=0)
-        print(f"{time.monotonic() - start:5.0f} s, {label}: {seconds:.0f} s, {(kit.cpu_seconds(server) - cpu) / seconds:.1f} cores, "
+        print(f"{time.monotonic() - start:5.0f} s, {label}: {seconds:.0f} s, {max(0, kit.cpu_seconds(server) - cpu) / seconds:.1f} cores, "
               f"{peak[0]} threads at most, replies {dict(catalog.counts)}, commits seen (count, median s, longest s) {shown}, "
               f"oldest unseen {oldest:.1f} s, {len(kit.open_tables(server))} open, {kit.live_mib(server)} MiB live", flush=True)
         return peak[0], max([oldest, *(lag for _, lag in catalog.lags)])
@@ -122,6 +122,12 @@ def case(site):
     def make_resting():
         kit.each(lambda name: kit.follow(server, name), resting)
         wait_for("the tables to rest", lambda: time.sleep(1) or len(kit.open_tables(server)) < 9, 1200)
+
+    def restart():
+        server.stop()
+        catalog.sent.clear()
+        server.start()
+        wait_for("a look at each source", lambda: time.sleep(1) or all(name in catalog.sent for name in resting), 1800)
 
     def lengthen():
         catalog.history.update(dict.fromkeys(resting, LONG))
@@ -134,8 +140,8 @@ def case(site):
         time.sleep(2 * BEAT)
 
     threading.Thread(target=count_threads, daemon=True).start()
-    phases = [phase("following", make_resting), phase("reading each history", lengthen), phase("turning busy", make_busy),
-              steady := phase("steady", lambda: time.sleep(90))]
+    phases = [phase("following", make_resting), phase("restart", restart), phase("reading each history", lengthen),
+              phase("turning busy", make_busy), steady := phase("steady", lambda: time.sleep(90))]
     catalog.answers.clear()
     phases.append(phase("silent", lambda: time.sleep(60)))
     catalog.answers.set()

@@ -3,6 +3,8 @@
 With --control they have 20 columns.
 """
 
+# Fixed.
+
 import threading
 import time
 

@@ -64,6 +64,8 @@ public enum HeapAccount {
     RECENT_RANKS(LASTING, 1.5),
     /** The snapshots of all sources that reads have before the log does. */
     UNRECORDED(LASTING, 2),
+    /** The schemas of open tables, and a little for each. */
+    OPEN_TABLES(LASTING, 5),
     /** The parsed metadata of the sources that are in use. */
     SOURCE_METADATA(LASTING, 3),
 

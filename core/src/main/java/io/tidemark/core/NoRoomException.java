@@ -16,7 +16,7 @@ public final class NoRoomException extends TidemarkException {
         this.file = file;
     }
 
-    static NoRoomException forNow(String reason) {
+    public static NoRoomException forNow(String reason) {
         return new NoRoomException(
                 ErrorCode.UNAVAILABLE, "This server is overloaded: " + reason + ". Try again, or use another server.");
     }

@@ -65,6 +65,16 @@ public final class DeltaSources implements Sources {
     }
 
     @Override
+    public Optional<String> versionWith(SourceName name, String mark) {
+        return catalogs.versionWith(name, mark);
+    }
+
+    @Override
+    public void recall(SourceName name, String mark, String version) {
+        catalogs.recall(name, mark, version);
+    }
+
+    @Override
     public boolean needsWholeLoad(SourceName name) {
         return !name.delta() && catalogs.needsWholeLoad(name);
     }

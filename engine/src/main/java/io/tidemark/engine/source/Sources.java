@@ -49,6 +49,14 @@ public interface Sources {
         return look(name).mark();
     }
 
+    /** What another node needs to {@link #recall} that mark. Empty if it is not the last one seen, or the catalog names no versions. */
+    default Optional<String> versionWith(SourceName name, String mark) {
+        return Optional.empty();
+    }
+
+    /** Lets {@link #mark} give this one for as long as the catalog shows that version. */
+    default void recall(SourceName name, String mark, String version) {}
+
     /** Whether a {@link #look} would read the source's whole metadata where a {@link #mark} need not. It makes no request. */
     default boolean needsWholeLoad(SourceName name) {
         return false;

@@ -1,5 +1,6 @@
 package io.tidemark.iceberg.follow;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidemark.core.ErrorCode;
@@ -151,6 +152,33 @@ public final class IcebergSources implements Sources, AutoCloseable {
             kept.keep(name, changed.get());
         }
         return mark;
+    }
+
+    @Override
+    public Optional<String> versionWith(SourceName name, String mark) {
+        return Optional.ofNullable(marks.getIfPresent(name))
+                .filter(known -> known.mark.equals(mark))
+                .map(known -> Json.object()
+                        .put("tag", known.version.tag())
+                        .put("bytes", known.version.jsonBytes())
+                        .put("location", known.location)
+                        .put("place", known.place)
+                        .toString());
+    }
+
+    @Override
+    public void recall(SourceName name, String mark, String version) {
+        JsonNode stored = Json.parse(version);
+        marks.asMap()
+                .putIfAbsent(
+                        name,
+                        new Marked(
+                                new MetadataLoad.Version(
+                                        stored.path("tag").asText(),
+                                        stored.path("bytes").asLong()),
+                                stored.path("location").asText(),
+                                stored.path("place").asText(),
+                                mark));
     }
 
     @Override

@@ -188,6 +188,23 @@ class SourceBudgetTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"rest", "hadoop", "jdbc"})
+    void aServerThatStartsReadsOnlyTheSourcesThatHaveChanged(String type) {
+        SourceName name = commit("t", 1, 3);
+        try (IcebergSources last = sources(type);
+                IcebergSources next = sources(type)) {
+            String mark = last.look(name).mark();
+            assertThat(last.versionWith(name, "behind")).isEmpty();
+            next.recall(name, mark, last.versionWith(name, mark).orElseThrow());
+
+            assertThat(next.mark(name)).isEqualTo(mark);
+            assertThat(wholeLoads).hasValue(1);
+            commit("t", 2, 4);
+            assertThat(next.mark(name)).isNotEqualTo(mark);
+        }
+    }
+
     @Test
     void aTableWithNoCatalogThatIsMadeAnewUnderItsOldFileNameIsSeen() {
         SourceName name = commit("t", 1, 3);

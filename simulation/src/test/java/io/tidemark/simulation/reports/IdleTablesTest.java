@@ -1,9 +1,12 @@
 package io.tidemark.simulation.reports;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
@@ -13,6 +16,7 @@ import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.FreeName;
 import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.lookup.ReadOptions;
@@ -20,7 +24,9 @@ import io.tidemark.engine.rpc.Message;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.engine.source.Sources;
+import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Schemas;
 import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.ModelSources;
@@ -43,9 +49,12 @@ import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -84,6 +93,7 @@ class IdleTablesTest {
     private final List<String> ids = new ArrayList<>();
     private Settings settings = Settings.DEFAULT.with(Map.of("open_tables", "1"));
     private Consumer<SourceName> catalog = _ -> {};
+    private final Set<SourceName> recalled = new HashSet<>();
     private int looksAtTheSound;
     private int pings;
     private boolean storeIsAway;
@@ -224,6 +234,49 @@ class IdleTablesTest {
             writer.appendForNow();
             user.sleep(CYCLE.multipliedBy(6));
             assertThat(states()).allMatch(state -> state.files().live().files() == 2);
+        });
+    }
+
+    @Test
+    void aRestingTablesHomeIsToldTheVersionOfItsSource() {
+        tell(() -> {
+            followAndRest();
+
+            assertThat(recalled).hasSize(TABLES);
+        });
+    }
+
+    @Test
+    void openTablesAreCountedAndNoneIsAddedWhileTheirAccountIsFull() {
+        settings = Settings.DEFAULT.with(Map.of("open_tables", "1000"));
+        tell(() -> {
+            kill("b");
+            Heap heap = process("a").heap();
+            follow(2);
+            user.sleep(CYCLE);
+            long twoTables = heap.heldOf(HeapAccount.OPEN_TABLES);
+            List<ColumnDefinition> wide = IntStream.range(0, 2000)
+                    .mapToObj(i -> new ColumnDefinition("c" + i, "long", false))
+                    .toList();
+            Runnable makeWide = () -> user.await(process("a")
+                    .fork(() -> server("a")
+                            .createTable(
+                                    new TableDefinition("wide", Schemas.create(wide, List.of()), Retention.DEFAULT))));
+
+            try (Heap.Claim others = heap.claim(HeapAccount.OPEN_TABLES)) {
+                others.set(heap.sizeOf(HeapAccount.OPEN_TABLES));
+                assertThatThrownBy(makeWide::run).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+                assertThat(rowsOfTheFirst()).isOne();
+                user.sleep(CYCLE.multipliedBy(3));
+                assertThat(states()).allMatch(state -> state.leader().resting());
+                assertThatThrownBy(this::rowsOfTheFirst).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+            }
+            assertThat(heap.heldOf(HeapAccount.OPEN_TABLES)).isZero();
+
+            makeWide.run();
+            user.sleep(CYCLE);
+            assertThat(heap.heldOf(HeapAccount.OPEN_TABLES)).isGreaterThan(twoTables + 100L * wide.size() / 2);
+            assertThat(rowsOfTheFirst()).isOne();
         });
     }
 
@@ -441,6 +494,17 @@ class IdleTablesTest {
             public SourceHead look(SourceName name) {
                 catalog.accept(name);
                 return model.look(name);
+            }
+
+            @Override
+            public Optional<String> versionWith(SourceName name, String mark) {
+                return Optional.of(name.table() + mark);
+            }
+
+            @Override
+            public void recall(SourceName name, String mark, String version) {
+                assertThat(version).isEqualTo(name.table() + mark);
+                recalled.add(name);
             }
 
             @Override

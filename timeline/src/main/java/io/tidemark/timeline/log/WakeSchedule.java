@@ -1,7 +1,9 @@
 package io.tidemark.timeline.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.Since;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.SourceName;
 import java.util.Comparator;
@@ -24,7 +26,24 @@ public final class WakeSchedule {
     private static final String CALLS = "catalog/@called/";
     private static final int PARALLEL_ENTRIES = 16;
 
-    private static final StoredForm<SourceName> SOURCE = new StoredForm<>(new Envelope("TMAS", 1), SourceName.class);
+    private static final StoredForm<Source> SOURCE = new StoredForm<>(new Envelope("TMAS", 1), Source.class);
+
+    /** @param version the one of its metadata that has the entry's mark, so that a server which starts need not read that */
+    public record Source(
+            String catalog,
+            String table,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean delta,
+            @Since(VERSION_LEVEL) @Nullable String version) {
+        public static final int VERSION_LEVEL = 7;
+
+        public Source(SourceName name, @Nullable String version) {
+            this(name.catalog(), name.table(), name.delta(), version);
+        }
+
+        public SourceName name() {
+            return new SourceName(catalog, table, delta);
+        }
+    }
 
     /**
      * @param rank grows with the table's instant
@@ -71,11 +90,11 @@ public final class WakeSchedule {
         });
     }
 
-    public void add(Entry marked, SourceName source) {
+    public void add(Entry marked, Source source) {
         store.putIfAbsent(location(marked), SOURCE.encode(source));
     }
 
-    public SourceName sourceOf(Entry marked) {
+    public Source sourceOf(Entry marked) {
         return SOURCE.decode(store.get(location(marked)), location(marked));
     }
 

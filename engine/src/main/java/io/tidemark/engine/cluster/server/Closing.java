@@ -36,10 +36,17 @@ final class Closing {
         this.notBeforeNanos = scheduler.nanoTime() + PAUSE_AFTER_FAILING.toNanos();
     }
 
-    /** Returns whether the table is on its way out. A request may still keep it. */
-    boolean beginIfIdle() {
+    /**
+     * Returns whether the table is on its way out. A request may still keep it.
+     *
+     * @param roomIsShort then it does not stay open for what may come
+     */
+    boolean beginIfIdle(boolean roomIsShort) {
         long uses = table.usage().uses();
-        if (!underWay.get() && scheduler.nanoTime() - notBeforeNanos >= 0 && idle() && !underWay.getAndSet(true)) {
+        if (!underWay.get()
+                && scheduler.nanoTime() - notBeforeNanos >= 0
+                && idle(roomIsShort)
+                && !underWay.getAndSet(true)) {
             scheduler.start(() -> {
                 notBeforeNanos = scheduler.nanoTime() + PAUSE_AFTER_FAILING.toNanos();
                 host.lifetime().attempt("Closing a table", () -> close(uses));
@@ -49,7 +56,7 @@ final class Closing {
         return underWay.get();
     }
 
-    private boolean idle() {
+    private boolean idle(boolean roomIsShort) {
         Settings settings = host.node().settings();
         Duration least =
                 Duration.ofMillis(Math.max(settings.idleMillis(), settings.upkeepMillis() / CLOSINGS_PER_UPKEEP));
@@ -71,7 +78,7 @@ final class Closing {
                                 || host.placement().keeps(state.id()));
         Duration patience =
                 Collections.max(List.of(loadTime.multipliedBy(IDLE_PER_LOAD_TIME), Hibernation.patienceFor(state)));
-        return !needed && !table.source().wasReadLately() && idle.compareTo(patience) >= 0;
+        return !needed && (roomIsShort || (!table.source().wasReadLately() && idle.compareTo(patience) >= 0));
     }
 
     private void close(long uses) {

@@ -115,7 +115,13 @@ record Hibernation(Host host, Timeline timeline) {
         timeline.keepOnlyACheckpoint(head);
         WakeSchedule.Entry entry = new WakeSchedule.Entry(visit, state.instant(), state.id(), mark);
         if (state.following() instanceof Following following) {
-            host.wakeSchedule().add(entry, following.source());
+            String version = mark == null || state.header().level() < WakeSchedule.Source.VERSION_LEVEL
+                    ? null
+                    : term.node()
+                            .sources()
+                            .versionWith(following.source(), mark)
+                            .orElse(null);
+            host.wakeSchedule().add(entry, new WakeSchedule.Source(following.source(), version));
         } else {
             host.wakeSchedule().add(entry);
         }

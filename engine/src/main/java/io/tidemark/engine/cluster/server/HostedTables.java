@@ -35,6 +35,7 @@ final class HostedTables {
     private final LostEntries lostEntries;
     private final KeptTimes keptTimes;
     private final Pings pings;
+    private final TableRoom room;
     private final RestingSources restingSources;
     private final RetirementCall retirementCall;
     private final Map<String, HostedTable> byId = new ConcurrentSkipListMap<>();
@@ -47,8 +48,13 @@ final class HostedTables {
         this.keptTimes = new KeptTimes(host.node().store(), host.node().scheduler());
         this.lostEntries = new LostEntries(host);
         this.pings = new Pings(host);
-        this.restingSources = new RestingSources(host, this::visit);
+        this.room = new TableRoom(host.node().scheduler().heap());
+        this.restingSources = new RestingSources(host, this::visitIfRoom);
         this.retirementCall = new RetirementCall(host);
+    }
+
+    TableRoom room() {
+        return room;
     }
 
     LostEntries lostEntries() {
@@ -71,6 +77,9 @@ final class HostedTables {
 
     private Optional<HostedTable> findInCatalog(String name) {
         Optional<HostedTable> found = host.liveNames().catalog().latest(name).map(entry -> {
+            if (!byId.containsKey(entry.tableId())) {
+                room.requireSome();
+            }
             HostedTable table = hosted(entry.tableId());
             if (!table.watch().recent().header().dropped()) {
                 // Its maker may have died before it listed the table.
@@ -145,9 +154,9 @@ final class HostedTables {
             awake.clear();
             mine.forEach(entry -> (entry.isAwake() ? awake : due).add(entry));
         }
-        long room = Math.max(VISITS_AT_ONCE, host.node().settings().openTables() - byId.size());
-        List<HostedTable> opened = visit(awake, room);
-        return Stream.concat(opened.stream(), visit(due, room - opened.size()).stream())
+        long most = Math.max(VISITS_AT_ONCE, host.node().settings().openTables() - byId.size());
+        List<HostedTable> opened = visit(awake, most);
+        return Stream.concat(opened.stream(), visit(due, most - opened.size()).stream())
                 .toList();
     }
 
@@ -159,17 +168,24 @@ final class HostedTables {
     }
 
     void review() {
+        room.recount(byId.values().stream()
+                .filter(HostedTable::loaded)
+                .map(table -> table.known().schema())
+                .toList());
+        boolean full = room.isFull();
         visit(awake, AWAKE_OPENINGS_AT_ONCE);
-        visit(due, VISITS_AT_ONCE);
-        long surplus =
-                Math.min(CLOSINGS_AT_ONCE, byId.size() - host.node().settings().openTables() + 1);
+        visit(due, full ? 0 : VISITS_AT_ONCE);
+        long surplus = full
+                ? CLOSINGS_AT_ONCE
+                : Math.min(
+                        CLOSINGS_AT_ONCE, byId.size() - host.node().settings().openTables() + 1);
         List<Idle> longestFirst = byId.values().stream()
                 .map(table -> new Idle(table, table.usage().idleFor()))
                 .sorted(Comparator.comparing(Idle::time).reversed())
                 .toList();
         for (Idle idle : longestFirst) {
             if ((surplus > 0 || idle.table().dropped() || idle.table().watch().lacksName())
-                    && idle.table().closing().beginIfIdle()) {
+                    && idle.table().closing().beginIfIdle(full)) {
                 surplus--;
             }
         }
@@ -196,6 +212,13 @@ final class HostedTables {
             }
         }
         return List.copyOf(opened);
+    }
+
+    /** Its next turn brings a table that is passed over again. */
+    private void visitIfRoom(WakeSchedule.Entry entry) {
+        if (!room.isFull() || byId.containsKey(entry.tableId())) {
+            visit(entry);
+        }
     }
 
     private HostedTable visit(WakeSchedule.Entry entry) {

@@ -122,7 +122,11 @@ final class RestingSources {
     }
 
     private void readName(Watch watch) {
-        watch.source = host.wakeSchedule().sourceOf(watch.entry);
+        WakeSchedule.Source source = host.wakeSchedule().sourceOf(watch.entry);
+        if (source.version() instanceof String version) {
+            host.node().sources().recall(source.name(), Objects.requireNonNull(watch.entry.sourceMark()), version);
+        }
+        watch.source = source.name();
         lineOf(watch).add(watch);
     }
 

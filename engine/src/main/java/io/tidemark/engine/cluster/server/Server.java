@@ -568,6 +568,7 @@ public final class Server implements AutoCloseable {
     public void close() {
         host.lifetime().end();
         tables.all().forEach(table -> table.takeovers().resign());
+        tables.room().recount(List.of());
         host.panel().close();
         host.lifetime().attempt("Leaving the directory", () -> directory.remove(host.url()));
     }

@@ -57,6 +57,7 @@ record TableMaker(Host host, HostedTables tables) {
     }
 
     TableState create(FreeName vacancy, TableHeader header, List<Command> first) {
+        tables.room().requireSome();
         String name = header.name();
         Scheduler scheduler = host.node().scheduler();
         StagedTables staged = new StagedTables(host.node().store(), scheduler);

@@ -124,6 +124,7 @@ final class TableWatch {
         }
         if (loadTime == null) {
             loadTime = scheduler.since(startNanos);
+            tables.room().add(state.schema());
         }
         if (visitPending.get()
                 && (!nameChecked || lacksName())
