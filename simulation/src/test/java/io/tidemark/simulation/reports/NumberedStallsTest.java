@@ -11,6 +11,7 @@ import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Fate;
 import io.tidemark.simulation.world.Hold;
+import io.tidemark.timeline.log.LossCheck;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import java.time.Duration;
@@ -43,6 +44,8 @@ class NumberedStallsTest {
             Timeline reader = new Timeline(
                     new TableLog(story.client.store(), story.state().id()), story.client.process());
             reader.fresh();
+            // The stalls take about a second, and a reader that has seen no end for that long must ask the witness.
+            story.client.process().stopClocksFor(LossCheck.GAP.dividedBy(2), Duration.ZERO);
             // The witness would tell the reader how far to go, but reads do without it.
             story.cluster
                     .faults()
