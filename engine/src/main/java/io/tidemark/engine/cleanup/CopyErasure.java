@@ -26,7 +26,7 @@ public final class CopyErasure {
                         new EraseCopies(state.paths(), released), new EraseCopies(state.paths(), null))
                 .filter(task -> FeatureLevel.neededBy(task) <= state.header().level())
                 .limit(1)
-                .flatMap(task -> term.board().workers().stream()
+                .flatMap(task -> term.board().workersAndStandbys().stream()
                         .map(worker -> term.board().submit(state.id(), task, group, worker)))
                 .toArray(CompletableFuture<?>[]::new);
         term.node().store().eraseCached(released);

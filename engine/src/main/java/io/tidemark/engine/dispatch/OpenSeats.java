@@ -50,7 +50,7 @@ final class OpenSeats {
         while (tasksWait.getAsBoolean() && seats.hasNext()) {
             WorkerState seat = seats.next();
             fill.accept(seat);
-            if (seat.waitingPoll == null || seat.waitingPoll.isDone() || !seat.hasRoom(lane)) {
+            if (seat.standsBy || seat.waitingPoll == null || seat.waitingPoll.isDone() || !seat.hasRoom(lane)) {
                 seats.remove();
             }
         }

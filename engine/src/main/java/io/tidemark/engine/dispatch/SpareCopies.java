@@ -75,7 +75,7 @@ final class SpareCopies {
             return;
         }
         long idleSlots = seats.stream()
-                .filter(seat -> !seat.isOverdue(nowNanos) && seat.takesTasks(nowNanos))
+                .filter(seat -> !seat.standsBy && !seat.isOverdue(nowNanos) && seat.takesTasks(nowNanos))
                 .mapToLong(seat -> Math.max(0, seat.slots - seat.busySlots()))
                 .sum();
         running.stream()

@@ -1,5 +1,6 @@
 package io.tidemark.engine.dispatch;
 
+import io.tidemark.core.Cpus;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.dispatch.Shares.Spread;
@@ -13,6 +14,7 @@ import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.log.Smile;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,10 @@ public final class TaskBoard implements StoreQueues.Workers {
     private final Scheduler scheduler;
     private final Shares shares;
     private final Map<String, WorkerState> seats = new LinkedHashMap<>();
+    private final Standbys standbys = new Standbys();
+    /** The seats that do not stand by. */
+    private final List<WorkerState> onDuty = new ArrayList<>();
+
     private final WritesInFlight writes;
     private final OpenSeats open = new OpenSeats();
     private final WorkerDeaths workerDeaths = new WorkerDeaths();
@@ -72,6 +78,11 @@ public final class TaskBoard implements StoreQueues.Workers {
     /** For a node of both roles, before its worker starts. */
     public synchronized void heed(OwnDeaths deaths) {
         ownDeaths = deaths;
+    }
+
+    /** By the names of the workers' nodes. It counts from the next review on. */
+    public synchronized void noteCpus(Map<String, Cpus> byNode) {
+        standbys.note(byNode);
     }
 
     /** For a task of no table's job. */
@@ -151,10 +162,10 @@ public final class TaskBoard implements StoreQueues.Workers {
             }
             peersMayDiffer |= seat.isOverdue(scheduler.nanoTime());
             seat.sequence = poll.sequence();
-            shares.slots += poll.slots() - seat.slots;
+            shares.slots += seat.standsBy ? 0 : poll.slots() - seat.slots;
             seat.slots = poll.slots();
             seat.url = poll.url();
-            mostSlots += Math.max(0, poll.slots() - seat.mostSlots);
+            mostSlots += seat.standsBy ? 0 : Math.max(0, poll.slots() - seat.mostSlots);
             seat.mostSlots = Math.max(seat.mostSlots, poll.slots());
             seat.heardNanos = scheduler.nanoTime();
             seat.waitingPoll = reply;
@@ -211,7 +222,7 @@ public final class TaskBoard implements StoreQueues.Workers {
         if (peersMayDiffer) {
             long now = scheduler.nanoTime();
             peers = seats.values().stream()
-                    .filter(other -> !other.isOverdue(now))
+                    .filter(other -> !other.isOverdue(now) && (other.hasBuilt || !other.standsBy))
                     .map(other -> other.url)
                     .filter(Objects::nonNull)
                     .distinct()
@@ -230,7 +241,9 @@ public final class TaskBoard implements StoreQueues.Workers {
         }
         byName = null;
         peersMayDiffer = true;
-        return new WorkerState(first.worker(), open.placeFor(first.url()), scheduler.nanoTime());
+        WorkerState seat = new WorkerState(first.worker(), open.placeFor(first.url()), scheduler.nanoTime());
+        onDuty.add(seat);
+        return seat;
     }
 
     /** A write only wakes the poll, so it never waits for this board. */
@@ -297,7 +310,7 @@ public final class TaskBoard implements StoreQueues.Workers {
             if (failure == null) {
                 seat.standing.didTask(now);
                 ticket.group.doneBy.add(seat.worker);
-                ticket.attempts.blame(seat, seats.values(), now);
+                ticket.attempts.blame(seat, onDuty, now);
                 ticket.succeeded = true;
                 workerDeaths.succeeded(ticket);
                 if (ownDeaths != null) {
@@ -306,7 +319,7 @@ public final class TaskBoard implements StoreQueues.Workers {
             } else if (!ticket.result.isDone() && !ticket.bound) {
                 ticket.attempts.failed(seat, failure, now);
                 ticket.group.mostWorkers = TaskGroup.ALL_WORKERS;
-                Optional<Failure> verdict = ticket.attempts.verdict(seats.values(), ticket.group, now);
+                Optional<Failure> verdict = ticket.attempts.verdict(onDuty, ticket.group, now);
                 if (verdict.isEmpty()) {
                     seat.restUntilNanos = now + (failure.mayPass() ? REST_AFTER_FAILURE_NANOS : 0);
                     ticket.makeAnew();
@@ -339,7 +352,7 @@ public final class TaskBoard implements StoreQueues.Workers {
     }
 
     private synchronized Map<Ticket, Result> findUnfit() {
-        return exhaustions.judge(seats.values(), scheduler.nanoTime());
+        return exhaustions.judge(onDuty, scheduler.nanoTime());
     }
 
     /** See {@link Message.RanOutOfMemory}. */
@@ -376,8 +389,10 @@ public final class TaskBoard implements StoreQueues.Workers {
         }
         seats.values().removeIf(seat -> now - seat.heardNanos > SILENCE_NANOS);
         stoppedNanos.values().removeIf(stopped -> now - stopped > RESTART_NANOS);
-        shares.slots = seats.values().stream().mapToInt(seat -> seat.slots).sum();
-        mostSlots = seats.values().stream().mapToInt(seat -> seat.mostSlots).sum();
+        onDuty.clear();
+        onDuty.addAll(standbys.choose(seats.values(), now));
+        shares.slots = onDuty.stream().mapToInt(seat -> seat.slots).sum();
+        mostSlots = onDuty.stream().mapToInt(seat -> seat.mostSlots).sum();
         byName = null;
         peersMayDiffer = true;
         shares.review();
@@ -386,9 +401,17 @@ public final class TaskBoard implements StoreQueues.Workers {
         dispatch(Spread.ANY);
     }
 
-    /** Those that are polling, and neither stopping nor {@linkplain #setAside set aside}. */
+    /** Those that are polling, and neither stopping, {@linkplain #setAside set aside} nor {@linkplain Standbys standing by}. */
     public synchronized List<String> workers() {
-        return seats.values().stream()
+        return takingTasks(onDuty);
+    }
+
+    public synchronized List<String> workersAndStandbys() {
+        return takingTasks(seats.values());
+    }
+
+    private List<String> takingTasks(Collection<WorkerState> some) {
+        return some.stream()
                 .filter(seat -> seat.takesTasks(scheduler.nanoTime()))
                 .map(seat -> seat.worker)
                 .toList();
@@ -436,7 +459,9 @@ public final class TaskBoard implements StoreQueues.Workers {
 
     /** About those of so many workers. */
     public synchronized int slotsOf(int workers) {
-        return workers >= seats.size() ? shares.slots : (int) Math.ceilDiv((long) shares.slots * workers, seats.size());
+        return workers >= onDuty.size()
+                ? shares.slots
+                : (int) Math.ceilDiv((long) shares.slots * workers, onDuty.size());
     }
 
     /** For the next seconds, upkeep gets most of the slots that this table's builds would have. */
@@ -478,7 +503,7 @@ public final class TaskBoard implements StoreQueues.Workers {
     private void chooseCrew() {
         List<WorkerState> spare =
                 seats.values().stream().filter(seat -> seat.isSpare).toList();
-        shares.spareSlots = buildWorkers.choose(seats.values(), scheduler.nanoTime());
+        shares.spareSlots = buildWorkers.choose(onDuty, scheduler.nanoTime());
         spare.stream().filter(seat -> !seat.isSpare).forEach(open::add);
     }
 
@@ -531,14 +556,15 @@ public final class TaskBoard implements StoreQueues.Workers {
     }
 
     private @Nullable Ticket next(WorkerState seat, Spread spread) {
-        return seat.takeReserved() instanceof Ticket reserved
+        Ticket reserved = seat.takeReserved();
+        return reserved != null || seat.standsBy
                 ? reserved
                 : shares.next(
                         seat,
                         spread,
                         ticket -> !seat.runs(ticket)
-                                && WorkerDeaths.mayRun(ticket, seat, seats.values(), scheduler.nanoTime())
+                                && WorkerDeaths.mayRun(ticket, seat, onDuty, scheduler.nanoTime())
                                 && (ownDeaths == null || ownDeaths.mayRun(ticket, seat))
-                                && ticket.attempts.isTurnOf(seat, seats.values(), scheduler.nanoTime()));
+                                && ticket.attempts.isTurnOf(seat, onDuty, scheduler.nanoTime()));
     }
 }

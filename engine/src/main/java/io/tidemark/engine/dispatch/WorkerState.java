@@ -47,6 +47,8 @@ final class WorkerState {
     boolean hasBuilt;
     /** It is not of the {@link BuildWorkers}. */
     boolean isSpare;
+    /** It is one of the {@link Standbys}, and gets only the tasks that are bound to it. */
+    boolean standsBy;
 
     List<String> toldOfPeers = List.of();
     long restUntilNanos;

@@ -2,6 +2,7 @@ package io.tidemark.engine.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Cpus;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.cleanup.ListUnnamed;
 import io.tidemark.engine.isolation.WritesInFlight;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -94,6 +96,50 @@ class TaskBoardTest {
             assertThat(board.queued(Lane.BUILD)).isZero();
             pass(Duration.ofMillis(250));
         }
+    }
+
+    @Test
+    void theWorkersThatCrowdAMachinesCoresStandByUntilOthersHaveGone() {
+        List<String> crowded =
+                IntStream.range(10, 30).mapToObj(port -> "http://a:" + port).toList();
+        List<String> pinnedApart =
+                IntStream.range(10, 16).mapToObj(port -> "http://b:" + port).toList();
+        List<String> all = Stream.concat(crowded.stream(), pinnedApart.stream()).toList();
+        board.noteCpus(all.stream()
+                .collect(Collectors.toMap(
+                        url -> url,
+                        url -> new Cpus(
+                                crowded.contains(url) ? "f" : Integer.toHexString(1 << pinnedApart.indexOf(url))))));
+        assertThat(thoseThatGetTasks(all)).isEmpty();
+        pass(Duration.ZERO);
+        assertThat(board.slots()).isEqualTo(5 + pinnedApart.size());
+        assertThat(board.workersAndStandbys()).isEqualTo(all);
+
+        submit(Lane.UPKEEP, 100);
+        assertThat(thoseThatGetTasks(crowded.reversed()))
+                .isEqualTo(crowded.subList(0, 5).reversed());
+        assertThat(thoseThatGetTasks(pinnedApart)).isEqualTo(pinnedApart);
+        var unused = board.submit("", TASK, new TaskGroup(Lane.QUICK), crowded.getLast());
+        assertThat(thoseThatGetTasks(List.of(crowded.getLast()))).hasSize(1);
+
+        List<String> left = crowded.subList(2, 10);
+        for (int second = 0; second < 5; second++) {
+            thoseThatGetTasks(left);
+            pass(Duration.ofSeconds(1));
+        }
+        assertThat(thoseThatGetTasks(left)).isEqualTo(crowded.subList(2, 7));
+    }
+
+    /** Each is named after its URL, has one slot, and ends its task at once. */
+    private List<String> thoseThatGetTasks(List<String> workers) {
+        return workers.stream()
+                .filter(url -> {
+                    List<Message.Assignment> given = board.poll(new Message.Poll(url, sequence++, 1, Set.of(), url))
+                            .tasks();
+                    finish(url, given);
+                    return !given.isEmpty();
+                })
+                .toList();
     }
 
     @Test

@@ -66,7 +66,7 @@ record NodeRoutes(Server server, HttpTransport transport, Scheduler scheduler, R
             // The reason may name a table's file.
             setAside.replaceAll((_, _) -> "its tasks fail");
         }
-        Stream.concat(server.board().workers().stream(), setAside.keySet().stream())
+        Stream.concat(server.board().workersAndStandbys().stream(), setAside.keySet().stream())
                 .distinct()
                 .sorted()
                 .forEach(name -> nodes.add(described(name, "worker", byUrlOrName.get(name.replaceFirst("#\\w+$", "")))

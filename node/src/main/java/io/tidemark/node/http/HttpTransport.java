@@ -29,6 +29,7 @@ import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.core5.http.ClassicHttpResponse;
@@ -66,6 +67,7 @@ public final class HttpTransport implements Transport, PeerIntroductions.Wire, A
 
     private static final Logger LOG = LoggerFactory.getLogger(HttpTransport.class);
     private static final Duration ROLL_CALL = Duration.ofSeconds(1);
+    private static final TimeValue LONGEST_IDLE = TimeValue.ofMinutes(1);
     private static final int MOST_BYTES_TAKEN_ON_TRUST = 8 << 20;
     private static final String MEDIA_TYPE = "application/octet-stream";
     private static final ConnectionConfig CONNECTIONS = ConnectionConfig.custom()
@@ -90,7 +92,14 @@ public final class HttpTransport implements Transport, PeerIntroductions.Wire, A
                 .setMaxConnPerRoute(Lane.INTERNAL.maxConcurrent())
                 .setMaxConnTotal(Integer.MAX_VALUE);
         security.clientTls().map(DefaultClientTlsStrategy::new).ifPresent(pool::setTlsSocketStrategy);
-        client = HttpClients.createMinimal(pool.build());
+        PoolingHttpClientConnectionManager connections = pool.build();
+        client = HttpClients.createMinimal(connections);
+        // Or each node that was ever called would keep some, even after it has gone.
+        Future<?> unused = deadlines.scheduleWithFixedDelay(
+                () -> connections.closeIdle(LONGEST_IDLE),
+                LONGEST_IDLE.toSeconds(),
+                LONGEST_IDLE.toSeconds(),
+                TimeUnit.SECONDS);
         tokens = security.tokens();
         deadlines.setRemoveOnCancelPolicy(true);
     }

@@ -58,7 +58,8 @@ final class EngineMetrics {
                 "last.use.seconds",
                 (table, index) -> use.of(table.id(), index.id()).lastMillis() / 1000);
         TaskBoard board = server.board();
-        Gauge.builder("tidemark.workers", () -> board.workers().size()).register(registry);
+        Gauge.builder("tidemark.workers", () -> board.workersAndStandbys().size())
+                .register(registry);
         Gauge.builder("tidemark.workers.set.aside", () -> board.setAside().size())
                 .register(registry);
         for (Lane lane : Lane.values()) {

@@ -1,5 +1,6 @@
 package io.tidemark.node.roster;
 
+import io.tidemark.core.Cpus;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
@@ -41,7 +42,8 @@ public final class LevelOptions {
                 NodeHeader.ownRelease(),
                 name,
                 serverUrl,
-                Runtime.getRuntime().maxMemory());
+                Runtime.getRuntime().maxMemory(),
+                Cpus.ofThisProcess().map(Cpus::mask).orElse(""));
     }
 
     public Roster roster(Scheduler scheduler, NodeHeader own) {

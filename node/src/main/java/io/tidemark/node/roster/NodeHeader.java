@@ -18,8 +18,10 @@ import java.util.stream.Stream;
  * @param life random, so that a restart is noticed
  * @param level the highest feature level that it agrees to
  * @param serverUrl empty on a node that is only a worker
+ * @param cpus the mask of those that it may run on. It is empty if that is not known, as up to release 0.6.0.
  */
-public record NodeHeader(String life, int level, String release, String name, String serverUrl, long heapBytes) {
+public record NodeHeader(
+        String life, int level, String release, String name, String serverUrl, long heapBytes, String cpus) {
     private static final int FIELDS = 6;
 
     static String ownRelease() {
@@ -52,11 +54,12 @@ public record NodeHeader(String life, int level, String release, String name, St
                 fields.get(2),
                 fields.get(3),
                 fields.get(4),
-                Long.parseLong(fields.get(5)));
+                Long.parseLong(fields.get(5)),
+                fields.size() > FIELDS ? fields.get(FIELDS) : "");
     }
 
     public String toHeader() {
-        return Stream.of(life, Integer.toString(level), release, name, serverUrl, Long.toString(heapBytes))
+        return Stream.of(life, Integer.toString(level), release, name, serverUrl, Long.toString(heapBytes), cpus)
                 .map(field -> URLEncoder.encode(field, StandardCharsets.UTF_8))
                 .collect(Collectors.joining(","));
     }

@@ -1,5 +1,6 @@
 package io.tidemark.node.roster;
 
+import io.tidemark.core.Cpus;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.server.Membership;
@@ -35,6 +36,7 @@ public final class Roster implements Membership {
     private volatile int agreedLevel = FeatureLevel.LEAST;
     private volatile long smallestServerHeapBytes = Runtime.getRuntime().maxMemory();
     private volatile List<String> liveServers = List.of();
+    private volatile Map<String, Cpus> cpus = Map.of();
 
     /** @param levelDelay how long a silent node still holds the level down, and so how long a server listens before it raises it */
     Roster(Scheduler clock, NodeHeader own, int readableLevel, Duration levelDelay) {
@@ -78,6 +80,10 @@ public final class Roster implements Membership {
                 .filter(NodeHeader::serves)
                 .map(NodeHeader::serverUrl)
                 .toList();
+        cpus = present().stream()
+                .map(Member::nodeHeader)
+                .flatMap(node -> Cpus.parse(node.cpus()).map(known -> Map.entry(node.name(), known)).stream())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (one, _) -> one));
         boolean listened = clock.since(listeningSinceNanos).compareTo(levelDelay) >= 0;
         smallestServerHeapBytes = present().stream()
                 .map(Member::nodeHeader)
@@ -91,6 +97,11 @@ public final class Roster implements Membership {
     @Override
     public long smallestServerHeapBytes() {
         return smallestServerHeapBytes;
+    }
+
+    @Override
+    public Map<String, Cpus> cpus() {
+        return cpus;
     }
 
     private int lowestLevelHeard() {

@@ -2,6 +2,7 @@ package io.tidemark.node.roster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Cpus;
 import io.tidemark.core.Scheduler;
 import java.time.Duration;
 import java.util.List;
@@ -11,17 +12,27 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class RosterTest {
-    private static final NodeHeader OLD_WORKER = new NodeHeader("a", 5, "0.5.0", "wörker, one", "", 0);
-    private static final NodeHeader NEW_SERVER = new NodeHeader("b", 6, "0.6.0", "other", "http://other", 0);
+    private static final NodeHeader OLD_WORKER = new NodeHeader("a", 5, "0.5.0", "wörker, one", "", 0, "");
+    private static final NodeHeader NEW_SERVER = new NodeHeader("b", 6, "0.6.0", "other", "http://other", 0, "");
 
     private long seconds;
-    private final Roster roster =
-            new Roster(new Clock(), new NodeHeader("c", 6, "0.6.0", "own", "http://own", 0), 6, Duration.ofSeconds(60));
+    private final Roster roster = new Roster(
+            new Clock(), new NodeHeader("c", 6, "0.6.0", "own", "http://own", 0, ""), 6, Duration.ofSeconds(60));
+
+    @Test
+    void itKnowsTheCpusOfTheNodesThatTellThem() {
+        roster.heard(new NodeHeader("w", 6, "0.7.0", "pinned", "", 0, "00000f01").toHeader());
+        roster.heard("o,6,0.6.0,older,,0");
+        roster.review();
+
+        assertThat(roster.cpus()).containsOnlyKeys("pinned");
+        assertThat(roster.cpus().values()).extracting(Cpus::count).containsExactly(5);
+    }
 
     @Test
     void theSmallestHeapIsThatOfAServer() {
-        roster.heard(new NodeHeader("w", 6, "0.6.0", "worker", "", 1000).toHeader());
-        roster.heard(new NodeHeader("s", 6, "0.6.0", "small", "http://small", 2000).toHeader());
+        roster.heard(new NodeHeader("w", 6, "0.6.0", "worker", "", 1000, "").toHeader());
+        roster.heard(new NodeHeader("s", 6, "0.6.0", "small", "http://small", 2000, "").toHeader());
         assertThat(roster.smallestServerHeapBytes()).isEqualTo(2000);
     }
 
@@ -45,7 +56,7 @@ class RosterTest {
         roster.startAt(6);
         assertThat(roster.agreedLevel()).isEqualTo(6);
 
-        roster.heard(new NodeHeader("d", 3, "0.5.0", "held at level 3", "", 0).toHeader());
+        roster.heard(new NodeHeader("d", 3, "0.5.0", "held at level 3", "", 0, "").toHeader());
         assertThat(roster.agreedLevel()).isEqualTo(5);
     }
 
@@ -70,7 +81,7 @@ class RosterTest {
         pass(10, NEW_SERVER);
         pass(10);
         assertThat(roster.expects("http://other")).isTrue();
-        pass(2, new NodeHeader("d", 6, "0.6.0", "next", "http://next", 0));
+        pass(2, new NodeHeader("d", 6, "0.6.0", "next", "http://next", 0, ""));
         assertThat(roster.expects("http://other")).isFalse();
         assertThat(roster.expects("http://next")).isTrue();
         pass(601);

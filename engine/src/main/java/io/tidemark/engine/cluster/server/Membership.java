@@ -1,7 +1,9 @@
 package io.tidemark.engine.cluster.server;
 
+import io.tidemark.core.Cpus;
 import io.tidemark.core.FeatureLevel;
 import java.util.List;
+import java.util.Map;
 
 /** What a server has heard of the other nodes. It may be out of date, which costs only time. */
 public interface Membership {
@@ -16,6 +18,11 @@ public interface Membership {
     /** The least heap that any server has. */
     default long smallestServerHeapBytes() {
         return Runtime.getRuntime().maxMemory();
+    }
+
+    /** By the nodes' names, where they have told. */
+    default Map<String, Cpus> cpus() {
+        return Map.of();
     }
 
     /** The highest feature level that this node can read. */

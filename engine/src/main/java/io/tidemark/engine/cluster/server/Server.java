@@ -136,7 +136,10 @@ public final class Server implements AutoCloseable {
             }
         });
         host.lifetime().repeat("Judging the stores", StepDownPolicy.INTERVAL, stepDown::review);
-        host.lifetime().repeat("Reviewing tasks", REVIEW_INTERVAL, host.board()::review);
+        host.lifetime().repeat("Reviewing tasks", REVIEW_INTERVAL, () -> {
+            host.board().noteCpus(host.placement().membership().cpus());
+            host.board().review();
+        });
         queues.watch(
                 host.lifetime(),
                 () -> Writers.of(knownTables(), host.node().scheduler().nowMillis()));
