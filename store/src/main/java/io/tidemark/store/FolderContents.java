@@ -141,13 +141,15 @@ record FolderContents(ObjectStore store, ImportPolicy policy, String folder) {
     /** Hidden folders such as {@code .day=1.bak/} that stand beside the partitions of a visible column. */
     private Set<String> partitionsPutAside(List<ObjectInfo> listed) {
         Map<String, Set<String>> columnsByParent = new HashMap<>();
-        for (ObjectInfo file : listed) {
-            Matcher partition = PARTITION
-                    .matcher(file.location())
-                    .region(folder.length() - 1, file.location().length());
+        List<String> folders = listed.stream()
+                .map(file -> file.location().substring(0, file.location().lastIndexOf('/') + 1))
+                .distinct()
+                .toList();
+        for (String path : folders) {
+            Matcher partition = PARTITION.matcher(path).region(folder.length() - 1, path.length());
             while (partition.find()) {
                 columnsByParent
-                        .computeIfAbsent(file.location().substring(0, partition.start(1)), parent -> new HashSet<>())
+                        .computeIfAbsent(path.substring(0, partition.start(1)), parent -> new HashSet<>())
                         .add(partition.group(1));
             }
         }
