@@ -100,7 +100,7 @@ public record SharedInspection(Storage node, TaskBoard board, String tableId, Sc
                 .flatMap(wave ->
                         Groups.scattered(wave.stream().flatMap(List::stream).toList()).stream())
                 .toList();
-        int parallelism = FooterReads.inEachOf(Math.min(slots, groups.size()));
+        int parallelism = Math.min(parallelismHere, FooterReads.inEachOf(Math.min(slots, groups.size())));
         // Beside commits the server leaves nearly all to the workers.
         try (var _ = node.scheduler().bound(() -> true)) {
             share(

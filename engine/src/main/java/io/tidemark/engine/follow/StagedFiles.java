@@ -50,7 +50,8 @@ final class StagedFiles implements AutoCloseable {
 
     private static final int TASKS_PER_SLOT = 2;
 
-    private static final int FILES_PER_SHARE = FooterPacks.FILES_PER_PACK;
+    /** A task's first footer, its slowest and its pack take some turns whatever its size, so one that reads many at once is larger. */
+    private static final int READS_FOR_EACH_PACK = 8;
 
     private final Term term;
     private final Workers workers;
@@ -204,14 +205,17 @@ final class StagedFiles implements AutoCloseable {
         int slots = term.board().slots();
         int level = term.state().header().level();
         int atOnce = (int) Math.ceilDiv(slots, allPages);
-        int reads = FooterReads.inEachOf(Math.min(slots, plan.files() / FILES_PER_SHARE));
+        long allPacks = plan.files() / FooterPacks.FILES_PER_PACK;
+        int reads = FooterReads.inEachOf(Math.min(slots, allPacks));
+        int packs = Math.clamp(allPacks / Math.max(1, slots), 1, Math.max(1, reads / READS_FOR_EACH_PACK));
         InspectFiles whole = inspection.apply(files);
-        List<InspectFiles> tasks =
-                (atOnce > 1 || Locations.isS3Uri(files.getFirst().location()))
-                                && files.size() == Footers.PER_TASK
-                                && level >= InspectFiles.LEVEL_OF_SHARES
-                        ? whole.inShares(FILES_PER_SHARE, level >= InspectFiles.LEVEL_OF_COUNTED_READS ? reads : 0)
-                        : List.of(whole);
+        List<InspectFiles> tasks = (atOnce > 1
+                                || Locations.isS3Uri(files.getFirst().location()))
+                        && files.size() == Footers.PER_TASK
+                        && level >= InspectFiles.LEVEL_OF_SHARES
+                ? whole.inShares(
+                        packs * FooterPacks.FILES_PER_PACK, level >= InspectFiles.LEVEL_OF_COUNTED_READS ? reads : 0)
+                : List.of(whole);
         List<CompletableFuture<Result>> results = new ArrayList<>();
         for (InspectFiles task : tasks) {
             int before = results.size() - Math.max(1, atOnce);
