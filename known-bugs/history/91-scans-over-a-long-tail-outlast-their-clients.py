@@ -2,6 +2,7 @@
 
 With --control the table has no key, and so nothing to settle.
 """
+# Fixed.
 
 from concurrent.futures import ThreadPoolExecutor, wait
 

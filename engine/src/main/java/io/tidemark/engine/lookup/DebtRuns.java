@@ -2,7 +2,10 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.HeapAccount;
+import io.tidemark.core.HeapGate;
 import io.tidemark.core.ReadRoom;
+import io.tidemark.core.Scheduler;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.key.KeyVisitor;
@@ -33,6 +36,7 @@ record DebtRuns(Readers readers, IndexSpec index) {
     private static final int MOST_STRETCHES = 4;
     private static final int MOST_ROWS_TO_DIVIDE = 1 << 19;
     private static final int HURRIED_READS = 8;
+    private static final int MOST_BYTES_OUT_OF_TURN = 256 << 10;
     private static final int LIKELY_BYTES_PER_ENTRY = 8;
     private static final int LIKELY_BYTES_PER_COVERING_ENTRY = 48;
 
@@ -138,6 +142,20 @@ record DebtRuns(Readers readers, IndexSpec index) {
         int stretches = file.rows() > MOST_ROWS_TO_DIVIDE
                 ? 1
                 : Math.clamp(file.rows() / LEAST_ROWS_OF_A_STRETCH, 1, MOST_STRETCHES);
+        Scheduler scheduler = readers.scheduler();
+        long likelyBytes =
+                MemoryRun.likelyBytesToMake(file.rows(), file.rows() * bytesPerEntry(), file.size(), stretches);
+        // One lookup may make the runs of a hundred files at once.
+        return likelyBytes <= MOST_BYTES_OUT_OF_TURN
+                ? make(file, stretches, 0)
+                : HeapGate.during(
+                        scheduler,
+                        scheduler.heap().claim(HeapAccount.DEBT_RUNS),
+                        likelyBytes,
+                        () -> make(file, stretches, likelyBytes / stretches));
+    }
+
+    private Optional<MemoryRun> make(ParquetSource file, int stretches, long claimedForEach) {
         int rowsOfOne = Math.ceilDiv(file.rows(), stretches);
         AtomicLong bytes = new AtomicLong();
         try {
@@ -149,7 +167,8 @@ record DebtRuns(Readers readers, IndexSpec index) {
                                     file,
                                     i * rowsOfOne,
                                     i == stretches - 1 ? Integer.MAX_VALUE : (i + 1) * rowsOfOne,
-                                    bytes))));
+                                    bytes,
+                                    claimedForEach))));
         } catch (TooManyToKeep _) {
             return Optional.empty();
         } catch (DamagedObjectException damage) {
@@ -161,7 +180,7 @@ record DebtRuns(Readers readers, IndexSpec index) {
     }
 
     /** @param allBytes of the file's stretches so far */
-    private MemoryRun make(ParquetSource file, int from, int to, AtomicLong allBytes) {
+    private MemoryRun make(ParquetSource file, int from, int to, AtomicLong allBytes, long claimed) {
         MemoryRun.Builder run = new MemoryRun.Builder(index.layout(), file.location(), from);
         try (ReadRoom memory = ReadRoom.holding(readers.scheduler().heap(), 0)) {
             Runnable reading = () -> new FileEntries(readers, index.terms(), index.carried())
@@ -171,7 +190,7 @@ record DebtRuns(Readers readers, IndexSpec index) {
                         if (allBytes.addAndGet(run.sortedBytes() - before) > roomForOne()) {
                             throw new TooManyToKeep();
                         }
-                        memory.take(Math.max(0, run.sortedBytes() + run.unsortedBytes() - memory.ownBytes()));
+                        memory.take(Math.max(0, run.sortedBytes() + run.unsortedBytes() - claimed - memory.ownBytes()));
                     });
             if (file.rows() > MOST_ROWS_IN_A_TURN) {
                 readers.scheduler().outOfTurn(reading);

@@ -26,6 +26,15 @@ public final class MemoryRun {
         this.rows = rows;
     }
 
+    /**
+     * The run, and what each of so many builders holds while it sorts, which is twice its unsorted entries.
+     *
+     * @param keyBytes of all the rows
+     */
+    public static long likelyBytesToMake(long rows, long runBytes, long keyBytes, int builders) {
+        return runBytes + 2 * Math.min(rows * SORTER_BYTES_PER_ENTRY + keyBytes, (long) builders * UNSORTED_BYTES);
+    }
+
     Run of(long fileId) {
         return new Run(new long[] {fileId}, new int[] {rows}, List.of());
     }
