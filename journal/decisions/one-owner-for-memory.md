@@ -62,13 +62,13 @@ A reader that is dropped before its end without `close` keeps its claim until it
 
 ## What remains
 
-- **Messages between nodes** are in no account: `Lane.INTERNAL` claims nothing. One account for all of them is wrong. A forwarded import would hold it while it waits for its workers' reports, which need it too. So a message must show its kind before its body is read, and forwards and reports need an account each.
-- **Thread stacks** are in no account, though [they no longer grow with the tables](what-a-table-costs-a-server.md). Nor are a deletion's new vector, what a sort reads ahead, a run's encoder, or the pieces that travel inside tasks.
-- **A task that exhausts a heap** still fails no index, and keeps its riders. A worker should report the cause of its last exit, and `Ticket` should make the task anew for each try.
+- **Messages between nodes** now have [two accounts](../bugs/messages-were-in-no-account.md). The replies that a node receives have none of their own.
+- **Thread stacks** are in no account, though [they no longer grow with the tables](what-a-table-costs-a-server.md). Nor are what a sort reads ahead, a run's encoder, or the pieces that travel inside tasks.
+- **A task that exhausts a heap** now [fails its index](../bugs/a-task-that-could-not-fit-ended-workers-for-ever.md), but not on a node of both roles.
 - **An update keeps its memory while it waits for a deletion.** If it leads, other large commits get 503 after 30 s.
 - **Work holds a turn while it waits for the store.** A store that hangs therefore holds up the large work of other stores, as it did before.
 - **Rows that a reader has returned** are its caller's to count. `ParquetReader.fetch` with no room counts them only until it returns.
 - **Requests still claim estimates** in `SEARCHES` and `LARGE_READS`, beside the real bytes in `PAGES`. They serve as the limit on large reads at once.
-- **Waits have their own limits:** half a second, 30 s and a minute. They should obey one deadline of the request, and end when its caller has left. A read could then wait its turn where it now gets 503. A repeat should join its running copy, and not queue behind it.
-- **The audit** of every route at its limits is not written. `LargestInputsTest` and `GrowingWorkTest` are its start.
+- **A read that finds no room as it arrives** still gets 503 after half a second. Its other waits share [one deadline](one-deadline-for-a-request.md).
+- **[The audit](the-audit-of-limits.md)** lists the routes and tasks that it does not reach yet.
 - **`ReadRoom`** now serves commits too, and should be called `Room`.

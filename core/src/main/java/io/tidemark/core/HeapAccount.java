@@ -19,7 +19,7 @@ public enum HeapAccount {
     HUGE_BODIES(ALL, 4),
     /** The commands that other servers have forwarded, until they have an outcome. */
     FORWARDS(ALL, 2),
-    /** All other messages between nodes, such as workers' reports. */
+    /** All other messages between nodes, such as workers' reports and the pieces that they send each other. */
     MESSAGES(ALL, 2),
     /** Uploads, for what they decode to. */
     PARTS(ALL, 4),

@@ -1,6 +1,7 @@
 package io.tidemark.simulation;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
@@ -267,7 +268,7 @@ public final class Turns {
 
         @Override
         public byte[] askWorker(String url, byte[] message, Duration timeout) {
-            return send(url, workers.get(url), timeout, worker -> worker.handle(message));
+            return send(url, workers.get(url), timeout, worker -> worker.handle(message, Allowance.CLAIMED));
         }
 
         private <N> byte[] send(String url, @Nullable N node, Duration timeout, Function<N, byte[]> handler) {

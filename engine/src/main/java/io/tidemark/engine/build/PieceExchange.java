@@ -1,5 +1,6 @@
 package io.tidemark.engine.build;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
@@ -79,8 +80,8 @@ public final class PieceExchange {
     }
 
     /** The keeper's end. */
-    public static byte[] answer(NodeContext node, byte[] request) {
-        return PieceReply.answer(node.runWriter().keptPieces(), node.scheduler(), request);
+    public static byte[] answer(NodeContext node, byte[] request, Allowance memory) {
+        return PieceReply.answer(node.runWriter().keptPieces(), node.scheduler(), request, memory);
     }
 
     /**

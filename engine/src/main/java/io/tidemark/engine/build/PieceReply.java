@@ -1,5 +1,6 @@
 package io.tidemark.engine.build;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.run.KeptPieces;
 import io.tidemark.format.run.Prefetch;
@@ -24,7 +25,7 @@ final class PieceReply {
         return Smile.write(new Request(reads.stream().map(Prefetch.Read::slice).toList()));
     }
 
-    static byte[] answer(KeptPieces kept, Scheduler scheduler, byte[] request) {
+    static byte[] answer(KeptPieces kept, Scheduler scheduler, byte[] request, Allowance memory) {
         List<Slice> slices = Smile.read(request, Request.class).slices();
         kept.borrow(slices, scheduler);
         byte[] has = new byte[slices.size()];
@@ -35,6 +36,7 @@ final class PieceReply {
                 length += slices.get(i).length();
             }
         }
+        memory.take(length);
         byte[] reply = new byte[(int) length + has.length];
         int at = 0;
         for (int i = 0; i < has.length; i++) {

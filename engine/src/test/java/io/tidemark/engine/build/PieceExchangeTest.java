@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.Allowance;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
@@ -64,7 +65,7 @@ class PieceExchangeTest {
 
     @Test
     void aMergeReadsNothingFromTheStoreWhileTheKeeperAnswers() {
-        List<Integer> merged = mergeAsking(request -> PieceExchange.answer(keeper, request));
+        List<Integer> merged = mergeAsking(request -> PieceExchange.answer(keeper, request, Allowance.CLAIMED));
         assertThat(mergersStore.count(RequestKind.READ).requests()).isZero();
         assertThat(merged).isEqualTo(mergeOn(keeper));
     }
@@ -78,7 +79,8 @@ class PieceExchangeTest {
         greeted.addAll(keeper.pieces().takeStrangers(2));
 
         assertThat(greeted).containsExactlyInAnyOrder("a", "b", "c");
-        assertThat(PieceExchange.answer(keeper, PieceReply.request(List.of()))).isEmpty();
+        assertThat(PieceExchange.answer(keeper, PieceReply.request(List.of()), Allowance.CLAIMED))
+                .isEmpty();
     }
 
     @Test
@@ -93,7 +95,7 @@ class PieceExchangeTest {
     @Test
     void aKeeperThatHasRestartedIsAskedOnceForLargeSlicesAndOnceForTheDirectory() {
         NodeContext restarted = worker("keeper", new CountingStore(store), request -> request);
-        assertThat(mergeAsking(request -> PieceExchange.answer(restarted, request)))
+        assertThat(mergeAsking(request -> PieceExchange.answer(restarted, request, Allowance.CLAIMED)))
                 .isEqualTo(mergeOn(keeper));
         assertThat(calls).hasValue(2);
     }
@@ -107,7 +109,7 @@ class PieceExchangeTest {
             if (calls.get() == 1 && !knownToBeGone) {
                 throw ErrorCode.UNAVAILABLE.error("No reply in time");
             }
-            return PieceExchange.answer(standIn, request);
+            return PieceExchange.answer(standIn, request, Allowance.CLAIMED);
         });
         merger.pieces().notePresent(knownToBeGone ? List.of("stand-in") : List.of("keeper", "stand-in"));
         long bytes = piece.list().getFirst().slice().length();
@@ -128,7 +130,8 @@ class PieceExchangeTest {
                 .mapToObj(i -> whole.slice(i % 30 * (32 << 10), 100))
                 .toList();
 
-        scattered.forEach(slice -> PieceExchange.answer(cramped, Smile.write(new PieceReply.Request(List.of(slice)))));
+        scattered.forEach(slice ->
+                PieceExchange.answer(cramped, Smile.write(new PieceReply.Request(List.of(slice))), Allowance.CLAIMED));
 
         assertThat(itsStore.count(RequestKind.READ).bytes()).isBetween(1L, (64 << 10) + 4L * 100 * scattered.size());
     }
@@ -162,7 +165,7 @@ class PieceExchangeTest {
     @ValueSource(ints = {1, 2, 3})
     void aKeeperThatGivesWrongBytesIsLeftForTheStore(int firstWrongReply) {
         assertThat(mergeAsking(request -> {
-                    byte[] bytes = PieceExchange.answer(keeper, request);
+                    byte[] bytes = PieceExchange.answer(keeper, request, Allowance.CLAIMED);
                     bytes[bytes.length / 2] ^= calls.get() >= firstWrongReply ? (byte) 1 : 0;
                     return bytes;
                 }))
@@ -204,8 +207,8 @@ class PieceExchangeTest {
                         new Slice(kept.location(), 0, -1),
                         new Slice(kept.location(), 1, kept.length()),
                         new Slice(kept.location(), Long.MAX_VALUE, Long.MAX_VALUE)))
-                .allSatisfy(slice -> assertThat(
-                                PieceExchange.answer(keeper, Smile.write(new PieceReply.Request(List.of(slice)))))
+                .allSatisfy(slice -> assertThat(PieceExchange.answer(
+                                keeper, Smile.write(new PieceReply.Request(List.of(slice))), Allowance.CLAIMED))
                         .containsExactly(0));
     }
 
@@ -224,7 +227,8 @@ class PieceExchangeTest {
         ClipPieces.Written clipped = new ClipPieces(
                         Layout.HASH, MergePlan.sources(pieces), keepers, cuts, List.of(2, 7), OUTPUT)
                 .run(keeper);
-        NodeContext merger = worker("merger", mergersStore, request -> PieceExchange.answer(keeper, request));
+        NodeContext merger =
+                worker("merger", mergersStore, request -> PieceExchange.answer(keeper, request, Allowance.CLAIMED));
 
         Shards merged = new MergeClippings(
                         Layout.HASH, cuts.get(6), cuts.get(7), List.of(clipped.part(1)), OUTPUT, null, null)
@@ -247,7 +251,7 @@ class PieceExchangeTest {
             if (asked.incrementAndGet() % 10 == 0) {
                 throw ErrorCode.UNAVAILABLE.error("No reply in time");
             }
-            return PieceExchange.answer(keeper, request);
+            return PieceExchange.answer(keeper, request, Allowance.CLAIMED);
         });
         Slice slice = piece.list().getFirst().slice().slice(0, 100);
         for (int i = 0; i < 200; i++) {

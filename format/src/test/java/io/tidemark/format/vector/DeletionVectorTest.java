@@ -42,6 +42,21 @@ class DeletionVectorTest {
     }
 
     @Test
+    void aUnionIsChargedForWhatItGrowsTo() {
+        RoaringBitmap even = new RoaringBitmap();
+        RoaringBitmap odd = new RoaringBitmap();
+        for (int row = 0; row < 2_000_000; row++) {
+            (row % 2 == 0 ? even : odd).add(row);
+        }
+        long[] charged = {0};
+
+        DeletionVector united =
+                DeletionVector.of(even, 1).unionIn(bytes -> charged[0] += bytes, DeletionVector.of(odd, 1L << 40));
+
+        assertThat(charged[0]).isEqualTo(united.memoryBytes()).isGreaterThan(10_000_000);
+    }
+
+    @Test
     void aBitmapsRowsDieAtOneInstant() {
         RoaringBitmap rows = RoaringBitmap.bitmapOf(0, 70_000, Integer.MAX_VALUE);
         DeletionVector vector = DeletionVector.of(rows, 5);

@@ -1,6 +1,8 @@
 package io.tidemark.node.http;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Transport;
@@ -20,6 +22,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -118,15 +121,21 @@ public final class HttpTransport implements Transport, PeerIntroductions.Wire, A
         return route(PATH, handler);
     }
 
-    public static Route workerRoute(UnaryOperator<byte[]> handler) {
-        return route(WORKER_PATH, handler);
+    /** Hundreds of workers may ask one for megabytes at once, so its handler claims each reply. */
+    public static Route workerRoute(BiFunction<byte[], Allowance, byte[]> handler) {
+        return claimingRoute(WORKER_PATH, handler);
     }
 
     public static Route route(String path, UnaryOperator<byte[]> handler) {
+        return claimingRoute(path, (message, _) -> handler.apply(message));
+    }
+
+    private static Route claimingRoute(String path, BiFunction<byte[], Allowance, byte[]> handler) {
         return Route.of("POST", path, Lane.INTERNAL, exchange -> {
             Protocol.check(exchange.header(Protocol.HEADER), exchange.clientAddress());
             exchange.setHeader(Protocol.HEADER, Protocol.VERSION);
-            exchange.send(MEDIA_TYPE, handler.apply(MessageBody.read(exchange)));
+            Allowance ofReply = bytes -> exchange.awaitMemoryOfMessage(HeapAccount.MESSAGES, bytes);
+            exchange.send(MEDIA_TYPE, handler.apply(MessageBody.read(exchange), ofReply));
         });
     }
 

@@ -40,6 +40,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
@@ -495,6 +496,24 @@ class HttpServerTest {
 
             release.complete(true);
             assertThat(scheduler.await(waiting)).isEqualTo(forward);
+        }
+    }
+
+    @Test
+    void aWorkerHoldsOnlyAsManyRepliesOfPiecesAsFit() throws Exception {
+        server.serve(List.of(HttpTransport.workerRoute((request, memory) -> {
+            memory.take(MEMORY_BUDGET);
+            return hold() ? request : new byte[0];
+        })));
+        try (HttpTransport peer = new HttpTransport(Security.NONE)) {
+            Supplier<byte[]> ask = () -> peer.askWorker(url, new byte[1], Duration.ofMinutes(1));
+            CompletableFuture<byte[]> first = scheduler.fork(ask);
+            assertThat(entered.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+
+            assertThatThrownBy(ask::get).hasMessageContaining("overloaded");
+
+            release.complete(true);
+            assertThat(scheduler.await(first)).isEqualTo(ask.get());
         }
     }
 

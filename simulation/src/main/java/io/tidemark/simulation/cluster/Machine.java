@@ -106,7 +106,8 @@ public final class Machine {
     CompletableFuture<Optional<byte[]>> receiveAsWorker(String pass, byte[] message) {
         return receive(
                 worker,
-                (listening, host) -> ifAdmitted(peers -> peers.admitsToPieces(pass), () -> listening.handle(message)));
+                (listening, host) ->
+                        ifAdmitted(peers -> peers.admitsToPieces(pass), () -> listening.handle(message, _ -> {})));
     }
 
     private Optional<byte[]> ifAdmitted(Predicate<PeerAuthenticator> admits, Supplier<byte[]> reply) {

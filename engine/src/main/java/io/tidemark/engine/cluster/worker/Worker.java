@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.worker;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
@@ -82,9 +83,9 @@ public final class Worker implements AutoCloseable {
                 lanes.contextOf(Lane.BUILD).runWriter().keptPieces()::forgetIfUnused);
     }
 
-    /** Answers another worker. */
-    public byte[] handle(byte[] message) {
-        return PieceExchange.answer(lanes.contextOf(Lane.BUILD), message);
+    /** Answers another worker. The allowance is charged for the reply, and lasts until that has been sent. */
+    public byte[] handle(byte[] message, Allowance memory) {
+        return PieceExchange.answer(lanes.contextOf(Lane.BUILD), message, memory);
     }
 
     /** Ends the tasks that it can end soon, and gives the others back. It goes on serving its pieces until it is closed. */
