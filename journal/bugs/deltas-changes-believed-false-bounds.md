@@ -10,6 +10,8 @@
 
 `DeltaChanges` wraps each such condition in a `coalesce` of one argument. Delta skips no file by that, and Spark removes it before the scan, so the index still finds the rows. Conditions on partitions stay as they are.
 
+Our first version asked only whether the index had rows in a file that was left out. True bounds of another column do that too, so ordinary statements would have conflicted more. It now runs the query on just those files.
+
 **A second fault.** A second reader of `SqlIndexesTest.falseBounds…` saw that it relies on `require-index` to refuse a statement whose snapshot is not indexed yet. It did not if the bounds had ruled out every file, since nothing was left to scan, and a delete by metadata swallowed the refusal. Both are now refused if an index fits and gives no answer. With that, the test is as strict as before its waits: it repeats only a refused statement.
 
 **Cost.** A change of an indexed Delta table with a condition on its data plans one more query. That was not timed.

@@ -22,3 +22,6 @@
 **Tests.** `SqlIndexesTest.falseBoundsHideNothingThatAnIndexHasFound` and `falseBoundsInDeltasLogHideNothingFromAQuery`.
 
 **A failure under overload.** The first test once saw its `MERGE` miss the row, on a machine with seven times as much work as cores. By reading, the snapshot of the statement before it was not indexed within a second, so Spark scanned and believed the bounds, as it does with no connector. The reason was not logged. A wait before each statement was the first remedy, and a second reader found it weaker. The test now runs them under `require-index`, and repeats only one that is refused for an unknown snapshot. That such a scan can miss rows is a known issue, and `require-index` turns it into an error.
+
+**Later: other columns.** Spark's `UPDATE … WHERE id = 3 AND depot = 'YRK'` reads its rows itself, and so believed the bounds of `depot` where the same `SELECT` found the row through an index on `id`. It now believes no bounds if the index gives positions in at most 64 files, which limits what that can cost (`SqlIndexesTest.falseBoundsOfAnotherColumn…`).
+Trino stays as it was. Its conditions on a partition's transform are among those that would be doubted, so it would plan from all of a table's manifests.

@@ -440,6 +440,25 @@ class SqlIndexesTest {
                 .containsExactly(List.of("2"), List.of("4"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"copy-on-write", "merge-on-read"})
+    void falseBoundsOfAnotherColumnHideNoneOfAFewMatchesFromAChange(String mode) throws IOException {
+        String name = "db." + mode.replace('-', '_');
+        spark.sql("CREATE TABLE prod." + name + " USING iceberg TBLPROPERTIES ('write.update.mode' = '" + mode + "')"
+                + " AS SELECT id, concat('X', id) depot FROM range(100, 20000, 1, 1)");
+        Path added = FalseBounds.write(folder.resolve("lake/" + name + "/a.parquet"));
+        spark.sql("CALL prod.system.add_files('" + name + "', '`parquet`.`file://" + added.getParent() + "`')");
+        spark.sql("CREATE INDEX id ON prod." + name + " (id)");
+        client.table(name).index("id").awaitReady();
+
+        throughAnIndex("UPDATE prod." + name + " SET id = 4 WHERE id = 3 AND depot = 'YRK'");
+
+        assertThat(spark.sql("SELECT id FROM prod." + name + " WHERE id < 100 ORDER BY id")
+                        .rows())
+                .map(row -> row.getFirst())
+                .containsExactly("1", "2", "4");
+    }
+
     /** Spark would scan, and so believe the bounds, if its snapshot were not indexed within a second. Only that is tried again. */
     private static void throughAnIndex(String statement) {
         spark.sql("SET spark.tidemark.require-index=true");
@@ -492,7 +511,8 @@ class SqlIndexesTest {
         for (int part = 1; part <= 5; part++) {
             commit.append("""
                     {"add": {"path": "%d/a%%20b+.parquet", "partitionValues": {"part": "%d"}, "size": %d, "modificationTime": 1, \
-                    "dataChange": true, "stats": "{'numRecords': 3, 'minValues': {'depot': 'EDI'}, 'maxValues': {'depot': '%s'}, 'nullCount': {'depot': 0}}"}}
+                    "dataChange": true, "stats": "{'numRecords': 3, 'minValues': {'id': 1, 'depot': 'EDI'}, \
+                    'maxValues': {'id': 3, 'depot': '%s'}, 'nullCount': {'id': 0, 'depot': 0}}"}}
                     """.replace("'", "\\\"").formatted(
                     part,
                     part,
@@ -500,6 +520,7 @@ class SqlIndexesTest {
                     part == 3 ? "ZZZ" : "GLA"));
         }
         Files.writeString(place.resolve("_delta_log/%020d.json".formatted(1)), commit);
+        spark.sql("INSERT INTO " + table + " VALUES (0, 'X', 0)");
         String query = " FROM " + table + " WHERE depot = 'YRK' AND part = 2";
         assertThat(spark.sql("SELECT id" + query).rows()).isEmpty();
         client.followDelta("false_bounds_" + vectors, place.toUri().toString(), null)
@@ -516,6 +537,16 @@ class SqlIndexesTest {
                         .rows())
                 .hasSize(1);
 
+        // No file is left to scan, and no index knows that version.
+        assertThatThrownBy(() -> throughAnIndex("SELECT id" + query.replace(" WHERE", " VERSION AS OF 1 WHERE")))
+                .hasMessageContaining("require-index is on");
+        // A statement that has chosen more files conflicts with more commits, so true bounds must go on counting.
+        Function<String, String> explained =
+                condition -> spark.sql("EXPLAIN DELETE FROM " + table + " WHERE " + condition)
+                        .rows()
+                        .toString();
+        assertThat(explained.apply("depot = 'YRK' AND id < 5")).contains("coalesce");
+        assertThat(explained.apply("depot = 'YRK' AND id > 5")).doesNotContain("coalesce");
         throughAnIndex("DELETE FROM " + table + " WHERE depot = 'YRK' AND part = 1");
         throughAnIndex("UPDATE " + table + " SET id = 4 WHERE depot = 'YRK' AND part = 2");
         String merge = "MERGE INTO " + table + " USING (SELECT 'YRK' k) ON depot = k AND ";

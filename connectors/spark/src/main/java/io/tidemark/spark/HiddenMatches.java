@@ -18,7 +18,7 @@ final class HiddenMatches {
 
     private HiddenMatches() {}
 
-    /** Whether this thread is planning such a query, which never runs. */
+    /** Whether this thread is planning such a query, which needs only the rows of restored files. */
     static boolean areAskedFor() {
         return ASKING.get();
     }
@@ -37,8 +37,12 @@ final class HiddenMatches {
         LogicalPlan query = new Project(Scala.seq(named), new Filter(condition, table));
         ASKING.set(true);
         try {
-            return Scala.nodes(SparkSession.active().sessionState().optimizer().execute(query))
-                    .anyMatch(node -> node.getTagValue(RESTORED).isDefined());
+            LogicalPlan planned =
+                    SparkSession.active().sessionState().optimizer().execute(query);
+            // True bounds also leave out files in which an index has rows, if those fail another condition.
+            return Scala.nodes(planned)
+                            .anyMatch(node -> node.getTagValue(RESTORED).isDefined())
+                    && FewRows.of(planned, 0).isEmpty();
         } finally {
             ASKING.remove();
         }

@@ -9,6 +9,7 @@ import io.tidemark.connector.Term;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class IndexedScan<F> {
     private static final Logger LOG = LoggerFactory.getLogger(IndexedScan.class);
     private static final Set<String> NO_ANSWER = Set.of("snapshot_unknown", "unavailable");
+    private static final int MOST_FILES_WITH_NO_BOUNDS = 64;
 
     private final SourceScan<F> scan;
     private final Statement statement;
@@ -145,11 +147,18 @@ final class IndexedScan<F> {
         }
         restored = true;
         statement.rewritesOf(scan.source()).forEach(rewrite -> rewrite.restore(missing, doubted));
-        return FilesByLocation.of(scan, locations);
+        Set<String> wanted = new HashSet<>(locations);
+        if (HiddenMatches.areAskedFor()) {
+            wanted.removeAll(planned.keySet());
+        }
+        return FilesByLocation.of(scan, wanted);
     }
 
-    /** Bounds on other fields than the indexes' still count, or Spark might read far more than with no index. */
-    private LogicalPlan ofFiles(Plan.Files plan, List<Demand> demands, IntPredicate doubted) {
+    /** With matches in many files, bounds on other fields than the indexes' count, or Spark might read far more than with no index. */
+    private LogicalPlan ofFiles(Plan.Files plan, List<Demand> demands, IntPredicate indexed) {
+        boolean few = plan.files().size() <= MOST_FILES_WITH_NO_BOUNDS
+                && plan.files().stream().allMatch(file -> file.positions() != null);
+        IntPredicate doubted = few ? field -> true : indexed;
         Map<String, F> found =
                 filesAt(plan.files().stream().map(PlannedFile::location).collect(Collectors.toSet()), doubted);
         List<F> kept = List.copyOf(found.values());
