@@ -32,4 +32,4 @@ The tester's fix was to count a commit's reply as a second handle. That also sto
 - Threads that share a Java catalog object, and each load and scan a busy table, fail when another's load overtakes them. So can a self-join in a Spark before 4.1 with its cache off. They used to get the newer rows.
 - Java's check waits for feature level 7, since a load from 0.6.0 lacks the specs.
 
-**What stays.** A request with no cookie from a client that does not name itself gets the latest snapshot. The protocol says so, and nothing shows that it has a handle.
+**What stays.** A request with no cookie from a client that does not name itself gets the latest snapshot. The protocol says so. A library's request [is now told from it](../bugs/a-nameless-library-got-the-latest-snapshot.md).

@@ -46,3 +46,8 @@ In each of these cases a stock client may skip rows by false bounds, as it does 
 - The filter of a followed table has no index, or has too many matches to count in over 256 files.
 - The client reads manifests, and asks for no plan. `FooterBounds` repeats a footer's bounds there for some files, by which that client would skip them anyway.
 - The column is of a type whose bounds are not checked, such as a boolean, and the writer is not fastparquet. Floats, decimals and bytes [are checked](../bugs/a-client-skipped-by-false-bounds-of-floats.md).
+
+## Can our manifests help?
+
+We looked again at the clients that read manifests. Ours hold no bounds, apart from those of `FooterBounds`. Spark with `warehouse=manifests` still misses the row (`iceberg/98`), since its Parquet reader skips the row group by the footer. So nothing in a manifest can mend it.
+Only a copy of the file can, and a load does not say which columns will be filtered. So every column of every foreign file would have to be read before the first load, which is the third option above. An engine's own scan of a followed table asks us nothing at all.

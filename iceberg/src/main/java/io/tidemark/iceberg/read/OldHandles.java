@@ -43,6 +43,7 @@ public final class OldHandles {
     private static final String ONLY_SCANS = "only-scans-are-older";
     private static final String REMADE = "table-was-made-again";
     private static final String UNMARKED = "handles-may-be-unmarked";
+    private static final String OF_A_HANDLE = "sent-by-a-handle";
 
     private static final String TO_POLARS = "this handle may be out of date, so pass"
             + " snapshot_id=table.current_snapshot().snapshot_id to scan_iceberg, or use a new catalog object";
@@ -100,6 +101,11 @@ public final class OldHandles {
         request.put(UNMARKED, true);
     }
 
+    /** Notes in a request that it comes from a library, though that has not named itself. Any other means the latest snapshot. */
+    public static void expectAHandle(ObjectNode request) {
+        request.put(OF_A_HANDLE, true);
+    }
+
     /** What each page of this request's plan must know. Throws if old handles cannot be stopped otherwise. */
     ObjectNode doubtsOf(JsonNode request) {
         Dialect dialect = planning.dialect();
@@ -113,7 +119,8 @@ public final class OldHandles {
             }
         } else if (request.has(DOUBTED_WRITE)) {
             doubtWrite(doubts, request.get(DOUBTED_WRITE).asLong(), othersIn(request));
-        } else if (dialect != Dialect.UNKNOWN && !request.has(ScanPlanner.LOADED_SNAPSHOT)) {
+        } else if ((dialect != Dialect.UNKNOWN || request.has(OF_A_HANDLE))
+                && !request.has(ScanPlanner.LOADED_SNAPSHOT)) {
             // Its cookies were lost, so it may have loaded anything.
             doubtWrite(doubts, table.currentSnapshotId(), Others.HANDLES);
         }
@@ -122,7 +129,9 @@ public final class OldHandles {
                     + table.state().name()
                     + "' that names no snapshot: this catalog object may have loaded the table in several states, and the"
                     + " request does not say which is meant. Pass snapshot_id=table.current_snapshot().snapshot_id, or"
-                    + " use a new catalog object.");
+                    + (request.has(ScanPlanner.LOADED_SNAPSHOT)
+                            ? " use a new catalog object."
+                            : " let its cookies reach the server."));
         }
         return doubts;
     }

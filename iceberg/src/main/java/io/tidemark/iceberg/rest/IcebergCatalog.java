@@ -329,7 +329,11 @@ public final class IcebergCatalog {
         client.planningOptions(dialect).forEach(overrides::put);
         // Without its reports, a client that plans for itself would seem never to read.
         overrides.put("rest-metrics-reporting-enabled", "true");
-        warehouse.prefix().ifPresent(prefix -> overrides.put("prefix", prefix));
+        // An older server does not know the word.
+        boolean unnamed = dialect == Dialect.UNKNOWN && server.levelOfNewTables() >= OldHandles.LEVEL_FOR_JAVA;
+        (unnamed ? warehouse.ofUnnamedLibrary() : warehouse)
+                .prefix()
+                .ifPresent(prefix -> overrides.put("prefix", prefix));
         ArrayNode endpoints = config.putArray("endpoints");
         routes.keySet().forEach(endpoint -> endpoints.add(endpoint.toString()));
         return Reply.of(config);
@@ -530,6 +534,9 @@ public final class IcebergCatalog {
         JsonNode request = PreferredPredicates.inOlderForm(call.json());
         if (request instanceof ObjectNode fields) {
             call.loadedSnapshot().noteIn(fields, call.dialect);
+            if (CatalogPath.parse(call.path).orElseThrow().warehouse().isOfUnnamedLibrary()) {
+                OldHandles.expectAHandle(fields);
+            }
             if (server.levelOfNewTables() < OldHandles.LEVEL_FOR_JAVA) {
                 OldHandles.expectUnmarked(fields);
             }

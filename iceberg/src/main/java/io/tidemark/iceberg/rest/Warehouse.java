@@ -17,11 +17,14 @@ import java.util.stream.Stream;
  */
 record Warehouse(List<String> words) {
     private static final String UPSERTS = "upserts";
+    /** The server adds it. It tells a library's requests from plain ones, also once a gateway has removed their headers. */
+    private static final String UNNAMED = "unnamed";
     /** Some clients escape a comma in a path, and some end a cookie's path there. */
     private static final String SEPARATOR_IN_PATHS = "-";
 
     private static final String SEPARATOR = SEPARATOR_IN_PATHS + "|,|%2[Cc]";
-    private static final String WORD = "(?:" + UPSERTS + "|" + String.join("|", ClientKind.WAREHOUSES.keySet()) + ")";
+    private static final String WORD =
+            "(?:" + UPSERTS + "|" + UNNAMED + "|" + String.join("|", ClientKind.WAREHOUSES.keySet()) + ")";
 
     static final String PREFIX_PATTERN = WORD + "(?:(?:" + SEPARATOR + ")" + WORD + ")*+";
 
@@ -32,7 +35,7 @@ record Warehouse(List<String> words) {
                 .filter(word -> !word.isEmpty() && !word.equals("default"))
                 .collect(Collectors.toCollection(TreeSet::new));
         List<String> kinds = new ArrayList<>(words);
-        kinds.remove(UPSERTS);
+        kinds.removeAll(List.of(UPSERTS, UNNAMED));
         if (kinds.size() > 1 || !ClientKind.WAREHOUSES.keySet().containsAll(kinds)) {
             throw ErrorCode.INVALID.error("Invalid warehouse '" + list + "': use default, or one of "
                     + new TreeSet<>(ClientKind.WAREHOUSES.keySet()) + ". Add " + UPSERTS
@@ -51,6 +54,14 @@ record Warehouse(List<String> words) {
     /** Whether its appends to a keyed table are meant to replace rows. */
     boolean upserts() {
         return words.contains(UPSERTS);
+    }
+
+    Warehouse ofUnnamedLibrary() {
+        return parse(String.join(",", words) + "," + UNNAMED);
+    }
+
+    boolean isOfUnnamedLibrary() {
+        return words.contains(UNNAMED);
     }
 
     Optional<String> prefix() {

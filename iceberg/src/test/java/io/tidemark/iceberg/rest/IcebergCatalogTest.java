@@ -201,6 +201,18 @@ class IcebergCatalogTest {
     }
 
     @Test
+    void aLibraryWithNoNameAndNoCookieMustNameItsSnapshot() {
+        post("/default/tables", "{'name': 't', " + SCHEMA + "}");
+        String prefix =
+                jsonOf(get("/v1/config", Map.of(), "")).at("/overrides/prefix").asText();
+
+        Reply plan = postAt("/v1/" + prefix + "/namespaces/default/tables/t/plan", "{}");
+
+        assertThat(plan.body()).asString().contains("names no snapshot", "cookies");
+        assertThat(post("/default/tables/t/plan", "{}").status()).isEqualTo(200);
+    }
+
+    @Test
     void aMistypedWarehouseIsRefused() {
         Reply reply = get("/v1/config", Map.of("warehouse", "manifest"), "");
         assertThat(reply.status()).isEqualTo(400);
@@ -268,9 +280,13 @@ class IcebergCatalogTest {
     }
 
     private Reply post(String path, String json) {
+        return postAt("/v1/namespaces" + path, json);
+    }
+
+    private Reply postAt(String path, String json) {
         return catalog.handle(
                 "POST",
-                "/v1/namespaces" + path,
+                path,
                 Map.of(),
                 Map.of(),
                 json.replace('\'', '"').getBytes(StandardCharsets.UTF_8),
