@@ -84,9 +84,9 @@ case $part in
     ;;
   small-workers)
     trap 'jobs -p | xargs -r kill' EXIT
+    small='-XX:+UseSerialGC -Xms256m -Xmn64m -Xmx768m -XX:ActiveProcessorCount=2 -XX:MetaspaceSize=128m -XX:FreqInlineSize=100'
     for ((port = ${1##*:}; port < ${1##*:} + $2; port++)); do
-      MALLOC_ARENA_MAX=2 run_node worker '-XX:+UseSerialGC -Xms64m -Xmx768m -XX:ActiveProcessorCount=2' "${1%:*}:$port" \
-        --slots 1 "${@:3}" &
+      MALLOC_ARENA_MAX=2 run_node worker "$small" "${1%:*}:$port" --slots 1 "${@:3}" &
     done
     wait
     ;;

@@ -64,7 +64,6 @@ public final class StoreProbe {
         try {
             store.putIfAbsent(key, body(0));
             store.get(key);
-            store.list(key + "/", 1);
         } catch (MissingObjectException e) {
             throw refusal(store, "an object was missing right after it was written");
         } finally {

@@ -34,7 +34,7 @@ class StoreProbeTest {
     }
 
     @Test
-    void aWorkersCheckTakesFourRequestsAndLeavesNothing() {
+    void aWorkersCheckTakesThreeRequestsAndLeavesNothing() {
         CountingStore counted = new CountingStore(memory);
         try (SystemScheduler scheduler = new SystemScheduler()) {
             StoreProbe.checkAccess(counted, scheduler);
@@ -42,7 +42,7 @@ class StoreProbeTest {
         assertThat(counted.counts().values().stream()
                         .mapToLong(CountingStore.Count::requests)
                         .sum())
-                .isEqualTo(4);
+                .isEqualTo(3);
         assertThat(memory.list(StoreProbe.FOLDER, 1)).isEmpty();
     }
 
