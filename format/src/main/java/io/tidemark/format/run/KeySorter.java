@@ -236,7 +236,8 @@ final class KeySorter implements EntrySorter {
         for (int i = 0; i < count; i++) {
             int length = ends[i] - starts[i];
             boolean newKey = sort.startsGroup(first + i) == 1;
-            if (newKey || length > SHORT_RUN) {
+            boolean direct = newKey || length > SHORT_RUN;
+            if (direct && joinedCount > 0) {
                 encoder.add(joined, 0, joinedCount);
                 joinedCount = 0;
             }
@@ -244,7 +245,7 @@ final class KeySorter implements EntrySorter {
                 int key = sort.index(first + i);
                 encoder.key(keyBytes, keyOffsets[key], keyOffsets[key + 1]);
             }
-            if (length > SHORT_RUN) {
+            if (direct) {
                 encoder.add(ordinals, starts[i], ends[i]);
             } else {
                 System.arraycopy(ordinals, starts[i], joined, joinedCount, length);

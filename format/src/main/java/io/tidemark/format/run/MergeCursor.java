@@ -19,6 +19,7 @@ final class MergeCursor {
     /** The directory's, the decoded block's and the sorter's. */
     private static final int COPIES_OF_A_FLOOR = 4;
 
+    private static final int STORED_BYTES_PER_HASH = 7;
     private static final int DECODED_BYTES_PER_ENTRY = 28;
 
     private final ObjectStore store;
@@ -141,7 +142,12 @@ final class MergeCursor {
         return entries;
     }
 
-    int entriesOf(int blockIndex) {
+    /** What a block takes of a window, in entries. Those with keys of their own count for more, as a sort fetches these again. */
+    int weightOf(int blockIndex) {
+        return Math.max(entriesOf(blockIndex), shard.bytesOf(blockIndex, blockIndex + 1) / STORED_BYTES_PER_HASH);
+    }
+
+    private int entriesOf(int blockIndex) {
         return shard.directory().entries(blockIndex);
     }
 

@@ -183,7 +183,7 @@ public final class RunMerger {
                 !starts.isEmpty() && (blocks < MIN_WINDOW_BLOCKS || (wanted > 0 && blocks < 2 * inputs));
                 blocks++) {
             BlockStart passed = starts.remove();
-            wanted -= passed.cursor().entriesOf(passed.block());
+            wanted -= passed.cursor().weightOf(passed.block());
             offer(starts, passed.cursor(), passed.block() + 1);
         }
     }
