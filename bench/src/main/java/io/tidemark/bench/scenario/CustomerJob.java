@@ -45,6 +45,10 @@ public final class CustomerJob implements AutoCloseable {
     private static final Duration LONGEST_CATCH_UP = Duration.ofSeconds(10);
 
     private static final Duration LONG_EXPIRY = Duration.ofMillis(100);
+
+    /** With more, rewriting their manifest takes seconds, and writers that take turns fall ever further behind the standard rate. */
+    private static final int MOST_FILES_WITH_DEFAULT_MANIFESTS = 10_000;
+
     private static final int PARALLEL_LISTINGS = 8;
     private static final Duration PART_OF_A_RECOVERY = Duration.ofSeconds(15);
     private static final int PARTS_OF_A_RECOVERY = 4;
@@ -400,6 +404,9 @@ public final class CustomerJob implements AutoCloseable {
     private Supplier<Trial.Opening> prepareToFollow() {
         SourceTable followed = new SourceTable(lake, workload, ImitatedS3.CATALOG, s3.catalogUri());
         followed.commitOnOneThread();
+        if (lake.firstFileCount() > MOST_FILES_WITH_DEFAULT_MANIFESTS) {
+            followed.mergeManifestsInSmallSteps();
+        }
         source = followed;
         s3.restCatalog().ifPresent(catalog -> catalog.show(followed.name(), followed::committed));
         Judge judge = Trial.judgeFor(rig);
