@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -60,16 +62,31 @@ class LogBudgetTest {
     void aLockedStepTakesTwoRoundTrips(StoreKind kind, int millis) {
         onATable(kind, millis, () -> {
             turns.startWorker(2);
-            IndexPlanned plan = new IndexPlanned("plan", "id", List.of("id"), Layout.SORTED, 0, List.of());
-            turns.on(sequencer.context(), () -> sequencer.server().execute("t", new CreateIndex(plan)));
-            turns.user().sleep(Duration.ofMillis(200L * millis));
-
-            Index index = read(sequencer).index("id");
-            assertThat(index.ready()).isTrue();
-            assertThat(Stream.of(
-                            index.lockTimes().planMillis(), index.lockTimes().finalMillis()))
-                    .allSatisfy(time -> assertThat(time).isBetween(1.0 * millis, 2.1 * millis));
+            assertTwoRoundTripsForEachStep("quiet", millis);
+            AtomicBoolean built = new AtomicBoolean();
+            List<CompletableFuture<?>> rivals = Stream.<CompletableFuture<?>>generate(
+                            () -> turns.user().start(() -> {
+                                while (!built.get()) {
+                                    record();
+                                }
+                            }))
+                    .limit(4)
+                    .toList();
+            assertTwoRoundTripsForEachStep("busy", millis);
+            built.set(true);
+            rivals.forEach(turns.user()::await);
         });
+    }
+
+    private void assertTwoRoundTripsForEachStep(String name, int millis) {
+        IndexPlanned plan = new IndexPlanned(name, name, List.of("id"), Layout.SORTED, 0, List.of());
+        turns.on(sequencer.context(), () -> sequencer.server().execute("t", new CreateIndex(plan)));
+        turns.user().sleep(Duration.ofMillis(200L * millis));
+
+        Index index = read(sequencer).index(name);
+        assertThat(index.ready()).isTrue();
+        assertThat(Stream.of(index.lockTimes().planMillis(), index.lockTimes().finalMillis()))
+                .allSatisfy(time -> assertThat(time).isBetween(1.0 * millis, 2.1 * millis));
     }
 
     @ParameterizedTest
