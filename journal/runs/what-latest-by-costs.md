@@ -23,7 +23,7 @@ A write includes making and uploading its rows. The commit's call alone had thes
 
 - By the medians, a write's p99 rose by 7% with the delay and 5% on a folder. The call's p99 rose by 26% with the delay, which is a miss.
 - A build took 1% longer with the delay. On a folder the three pairs gave -2%, 86% and 12%, and the plain builds differ more than that among themselves.
-- On a folder, two of three builds had a commit of over 600 ms, which no plain run had. **Its cause is not known.**
+- On a folder, two of three builds had a commit of over 600 ms, which no plain run had. [Its cause](../bugs/the-search-for-peaks-held-up-commits.md) was found later.
 - A p99 rests on about 330 commits, and during a build it is the longest of about 40 to 120. Longer runs are needed.
 
 ## The design that lost
