@@ -8,7 +8,7 @@
 
 **Fix.** A worker that finds the main store's newest home record to have exactly its own addresses leaves the data and upload stores until their first use. The claim is then checked before any request. Before the first change, the newest owner record must name the very main store that the worker saw at its start, and otherwise the whole acquisition runs. The main store's claim is read once.
 With no server, a worker looks at two stores every 2 s, in turn. If it turns a bid down, it does so in every store. It never pings an idle store, also not for `/health`.
-The script now counts 15 requests, and 30 in 10 s.
+The script now counts 14 requests, and 30 in 10 s.
 
 | What the checks at the start ensured | Now |
 | --- | --- |

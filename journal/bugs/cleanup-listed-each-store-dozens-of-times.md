@@ -6,7 +6,7 @@
 
 **Fix.** A round takes one page of the table's root from each store, which answers for every folder that ends within it. The long folders, `uploads/` and `work/`, come last by name. That page is not doubted, since a blank store only hides garbage until a later round. A purge keeps its doubted listings. Erasure skips the folders that the last round found empty, and asks for the released lists only if it meets an old version of one.
 `ClusterStore` asks its stores side by side, on at most 128 further threads for the whole process. So several threads now ask the tests of erasure, and `FilesByLocation` had to become safe for that.
-The script now counts 99 listings, for two rounds and one erasure.
+The script counted 99 listings in one run and 165 in another, for several rounds and one erasure.
 
 **Tests.** `CleanupBudgetTest`, which was not run without the fix, and `ClusterStoreTest.aFirstPageClaimsAFolderOnlyIfEveryStoreHasListedBeyondIt`.
 
