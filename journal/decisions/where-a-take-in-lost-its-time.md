@@ -1,7 +1,7 @@
 # Where a take-in lost its time
 
 **The problem.** At full size, following 240,000 files took 17.5 to 26 s before the first sort, and importing them 43 to 70 s. The limit is about 6.5 s, since each footer is read once and six prefixes give 33,000 reads a second.
-On a fifth of the table it still took 12 to 17 s, so the time did not shrink with the workers. **None of the changes below had been timed at full size when this was written.** [The runs](../runs/the-job-at-full-size.md) have that.
+On a fifth of the table it still took 12 to 17 s, so the time did not shrink with the workers. **One followed run at full size had the slices and the bound on reads, and took 15.0 s. The other changes, and the import, had not been timed there when this was written.** See [the runs](../runs/the-job-at-full-size.md) for those.
 
 ## How we knew
 
@@ -31,8 +31,8 @@ On a fifth of the table it still took 12 to 17 s, so the time did not shrink wit
 | The allowed places are a sorted set, with one comparison for a path. Each place's paths are checked beside the others'. | With 97 allowed places on one machine, the check fell from 909 samples to 177. The serial time before the footers fell from about 2.5 s to 0.7. |
 | Paths and bindings are judged once for each folder and outline. | The request's thread in `FolderSource` fell from 776 samples to 63, together with the row above. |
 | Hidden partitions are looked for once for each folder. | The pattern had 146 samples at full size. Not timed afterwards. |
-| A large manifest is read in slices of about 2,000 entries, as quick tasks, which are spread evenly. Results are decoded as they come. | The table's eight manifests become 120 slices. One worker cannot show the gain: its four cores took 2.6 s either way. |
-| 2,560 footers are on their way in all, however many slots there are. | In the model, a follower's footers took 7.3 to 7.8 s with 9,000 refusals, where they took 8.8 to 9.0 s with 48,000. An import had only 1,024 on their way. |
+| A large manifest is read in slices of about 2,000 entries, as quick tasks, which are spread evenly. Results are decoded as they come. | The table's eight manifests become 120 slices. At full size the last manifest ended at 2.8 s, where it ended at 7.6 s. |
+| 2,560 footers are on their way in all, however many slots there are. | In the model, a follower's footers took 7.3 to 7.8 s with 9,000 refusals, where they took 8.8 to 9.0 s with 48,000. At full size, with the slices too, 4,687 reads got 503 in place of 50,115. An import had only 1,024 on their way. |
 | An import's groups of files go in the order of their reversed bits. | In the model they took 6.9 s. Any 200 in a row are even over the days. Before, neighbours in one folder ran together. |
 | The server waits for workers while their results keep coming, if there are 32 slots or a task has begun. | No footer is read twice. It used to withdraw the last running tasks and read their files itself, one group after another. |
 | A first take-in records up to 128 pages in a slot, and not 32. An import packs them side by side, and stores its receipts meanwhile. | An import of 120 pages takes 25 turns in place of 29. On one machine, a follower's time from the last footer to the end of its position deletes fell from 1.4 and 1.7 s to 0.9 and 0.7. |
@@ -73,7 +73,8 @@ My first tasks all had 128 files. With few slots a task reads 64 at once, and it
 
 ## What stands in the way
 
-**Under 10 s is out of reach while footers are read before the sort.** I expect about 12 s followed: 1.4 s to begin, 1.5 s for the first slices on cold workers, 7.5 s of footers and 1.5 s to record. That is an estimate.
+**Under 10 s is out of reach while footers are read before the sort.** In that run of 15.0 s, the first tasks began at 1.0 s and the manifests ended at 2.8 s. Half of the footers' tasks had ended at 8.2 s, and nine tenths at 10.8 s.
+The position deletes ran from 12.5 to 13.9 s, and the last records and the name took 1.1 s. Its tasks still had 256 files, and its slots 32 pages. I expect 13 to 14 s with the later changes, which is an estimate.
 
 | Not built | Why |
 | --- | --- |
@@ -81,7 +82,7 @@ My first tasks all had 128 files. With few slots a task reads 64 at once, and it
 | Sorting the staged pages | See [the start of a job](the-start-of-a-job.md#what-i-left). Both steps share the prefixes' limit. |
 | Footers beside the listing | It would hide about 3 s for 96 folders, and nothing for one. Steps that a repeat can use are named by their paths in the final order, and a folder's refusals come before any of its files is read. |
 | Pages in scattered order, recorded as they end | It would hide under a second, and the files' order would depend on the number of slots. |
-| Position deletes beside the footers | They take 0.8 s at full size, and need the pages' ids and footers. |
+| Position deletes beside the footers | They take 0.8 to 1.4 s at full size, and need the pages' ids and footers. |
 
 All of a large cluster's pages advance together, so a crash during those 7 s loses all their footers. That was so before, too.
 
