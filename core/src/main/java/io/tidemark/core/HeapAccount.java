@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>So that no wait goes in a circle, work takes its {@linkplain HeapGate turns} in this order: {@link #SOURCE_CHANGES},
  * {@link #MERGED_WRITES}, {@link #CHECKED_FOOTERS}, {@link #BULK}, {@link #TAIL_HITS}, {@link #TAIL_LOADS},
- * {@link #DEBT_RUNS}, {@link #FILE_READERS}, {@link #DECODED_FOOTERS}.
+ * {@link #SETTLING}, {@link #DEBT_RUNS}, {@link #FILE_READERS}, {@link #DECODED_FOOTERS}.
  */
 public enum HeapAccount {
     ALL(null, 16),
@@ -37,6 +37,8 @@ public enum HeapAccount {
     TAIL_HITS(ALL, 3),
     /** What sorting a part of a tail takes beyond the tail itself. */
     TAIL_LOADS(ALL, 1),
+    /** The keys that tasks of settling sort and divide. They take no slot, so many may run beside a build's. */
+    SETTLING(ALL, 6),
     /** What readers of files have decoded, if they cannot start again with less. */
     FILE_READERS(ALL, 4),
     /** Footers whose work waits for nothing but their bytes. */

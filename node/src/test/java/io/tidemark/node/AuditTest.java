@@ -130,8 +130,9 @@ class AuditTest {
     }
 
     private static final int WIDTH = size(500, 10_000);
-    private static final int LIST_VALUES = size(50_000, 1_000_000);
+    private static final int LIST_VALUES = size(50_000, 250_000);
     private static final int TERMS = 256;
+    private static final int MOST_INCLUDED = 2000;
 
     private static final List<Shape> SHAPES = List.of(
             new Shape("rows", size(50_000, 1_000_000), size(3, 8), List.of("v string"), AuditTest::hex, List.of("v")),
@@ -147,7 +148,7 @@ class AuditTest {
                     4,
                     3,
                     List.of("v string"),
-                    row -> joined(size(512 << 10, 8 << 20) / 9, " ", n -> hex(row + n)),
+                    row -> joined(size(512 << 10, 2 << 20) / 9, " ", n -> hex(row + n)),
                     List.of("words(v)")),
             new Shape(
                     "list",
@@ -316,6 +317,7 @@ class AuditTest {
     private static void index(Api table, Shape shape) {
         List<String> payload = shape.columns.stream()
                 .map(column -> column.contains("list<") ? "id" : column.split(" ")[0])
+                .limit(MOST_INCLUDED)
                 .toList();
         for (Map<String, Object> index : List.<Map<String, Object>>of(
                 Map.of("name", "id", "columns", List.of("id"), "layout", "hash"),

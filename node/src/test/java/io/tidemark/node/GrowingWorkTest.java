@@ -134,6 +134,23 @@ class GrowingWorkTest {
     }
 
     @Test
+    void anIndexIncludesNoMoreColumnsThanAnEncoderCanHold() {
+        Api table = server.createTable(
+                "included",
+                "",
+                IntStream.rangeClosed(0, 2001).mapToObj(n -> "c" + n + " long").toArray(String[]::new));
+        table.write("c0\n1\n");
+        IntFunction<String> including = count -> "{'name': 'wide', 'columns': ['c0'], 'include': ["
+                + joined(count, ",", n -> "'c" + (n + 1) + "'") + "]}";
+
+        assertThat(table.post("/estimates", including.apply(2001)).fails(413, "too_large"))
+                .contains("2000 columns");
+        table.post("/estimates", including.apply(2000)).ok();
+        table.tagged().post("/indexes", including.apply(2000)).ok();
+        assertThat(table.awaitOutcome("wide").get("state").asText()).isEqualTo("ready");
+    }
+
+    @Test
     void updatesThatDoNotFitTogetherAllCommitInTurn() {
         Api table = server.createTable("updates", "'key': ['id']", "id long", "status int", "depot int");
         int rows = 40_000;

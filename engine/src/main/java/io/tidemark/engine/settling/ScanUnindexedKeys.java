@@ -48,6 +48,12 @@ public record ScanUnindexedKeys(
 
     @Override
     public ShuffledRows run(Storage node) {
+        long rows = files.stream().mapToLong(DataFile::rows).sum();
+        // Most keys have about one row.
+        return ShuffledRows.inTurn(node, Math.min(Math.min(rows, keys), MOST_ROWS_HELD), () -> siftAll(node));
+    }
+
+    private ShuffledRows siftAll(Storage node) {
         return node.cache()
                 .forJobs()
                 .with(new FilterKey(writes.objects().getFirst().getFirst()), () -> filter(node), filter -> {

@@ -61,6 +61,11 @@ public record SettleRange(
 
     @Override
     public Done run(NodeContext node) {
+        long rows = writes.stream().mapToLong(Slice::length).sum() / DigestRows.BYTES;
+        return ShuffledRows.inTurn(node, rows, () -> settle(node));
+    }
+
+    private Done settle(NodeContext node) {
         List<RunFiles> files = runs.stream()
                 .map(run -> filesOf(run, node.cache()))
                 .filter(Objects::nonNull)

@@ -56,6 +56,13 @@ public record ShuffleKeys(
 
     @Override
     public Done run(Storage node) {
+        long rows = stretches.stream()
+                .mapToLong(stretch -> stretch.to() - stretch.from())
+                .sum();
+        return ShuffledRows.inTurn(node, rows, () -> deal(node));
+    }
+
+    private Done deal(Storage node) {
         KeySetReader keySets = Readers.of(node).keySets();
         DigestRows writes = DigestRows.join(
                         node.scheduler().map(stretches, PARALLEL_READS, stretch -> read(stretch, keySets)))

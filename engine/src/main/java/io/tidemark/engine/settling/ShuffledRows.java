@@ -1,5 +1,9 @@
 package io.tidemark.engine.settling;
 
+import io.tidemark.core.Envelope;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
+import io.tidemark.core.HeapGate;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.task.Output;
 import io.tidemark.format.key.DigestRows;
@@ -9,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -17,6 +22,16 @@ import java.util.stream.Stream;
  * @param objects for each, the slice of every range, which is empty if it has no rows there
  */
 public record ShuffledRows(List<List<Slice>> objects) {
+    /** A row takes 32, and is held as it was read, joined, sorted and encoded. */
+    private static final int HEAP_BYTES_PER_ROW = 160;
+
+    /** For a task that holds up to so many rows. */
+    static <T> T inTurn(Storage node, long rows, Supplier<T> task) {
+        Heap heap = node.scheduler().heap();
+        long bytes = Math.min(rows * HEAP_BYTES_PER_ROW, heap.sizeOf(HeapAccount.SETTLING));
+        return HeapGate.during(node.scheduler(), heap.claim(HeapAccount.SETTLING), bytes, task);
+    }
+
     public static ShuffledRows join(Stream<ShuffledRows> parts) {
         return new ShuffledRows(parts.flatMap(part -> part.objects().stream()).toList());
     }
@@ -26,7 +41,8 @@ public record ShuffledRows(List<List<Slice>> objects) {
             return new ShuffledRows(List.of());
         }
         String location = output.names(node, "dealt").get();
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ByteArrayOutputStream bytes =
+                new ByteArrayOutputStream(sorted.size() * DigestRows.BYTES + ranges * Envelope.OVERHEAD_BYTES);
         List<Slice> slices = new ArrayList<>();
         for (int number = 0; number < ranges; number++) {
             HashRange range = HashRange.share(number, ranges);

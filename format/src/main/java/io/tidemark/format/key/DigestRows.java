@@ -14,6 +14,9 @@ public final class DigestRows {
     private static final Envelope ENVELOPE = new Envelope("TMDR", 1);
     private static final int WORDS = 4;
 
+    /** Of a row, in memory and encoded. */
+    public static final int BYTES = WORDS * Long.BYTES;
+
     private long[] words;
     private int size;
 

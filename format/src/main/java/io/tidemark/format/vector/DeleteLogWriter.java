@@ -37,7 +37,10 @@ public final class DeleteLogWriter {
 
     private void flush() {
         if (waiting.size() > 0) {
-            shards.add(DeleteLogFormat.write(earliest(waiting.sorted()), store, newLocation.get()));
+            // Each form replaces the last, so that only two are held at once.
+            waiting = waiting.sorted();
+            waiting = earliest(waiting);
+            shards.add(DeleteLogFormat.write(waiting, store, newLocation.get()));
             waiting = new DigestRows();
         }
     }

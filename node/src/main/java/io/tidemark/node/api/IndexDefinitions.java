@@ -22,6 +22,9 @@ final class IndexDefinitions {
     /** A build holds a reader for each term, and a map's keys give any number of terms. */
     private static final int MOST_TERMS = 256;
 
+    /** An encoder of blocks holds some kilobytes for each. */
+    private static final int MOST_INCLUDED = 2000;
+
     private IndexDefinitions() {}
 
     /** The same in every copy of a request that has a tag. */
@@ -44,6 +47,10 @@ final class IndexDefinitions {
         if (definition.texts("columns").size() > MOST_TERMS) {
             throw ErrorCode.TOO_LARGE.error("Cannot index more than " + MOST_TERMS
                     + " terms in one index. Create several indexes, or include the columns that are not searched.");
+        }
+        if (definition.optionalTexts("include").orElse(List.of()).size() > MOST_INCLUDED) {
+            throw ErrorCode.TOO_LARGE.error("Cannot include more than " + MOST_INCLUDED
+                    + " columns in one index. A lookup fetches the others from the data files.");
         }
         return new IndexPlanned(
                 requestId,
