@@ -9,4 +9,4 @@ The script's server now peaks at 548 threads, where it reached 1,021 and exited.
 
 **Cost.** A round can wait for other tables' rounds of its kind.
 
-**Tests.** `IdleTablesTest.busyTablesHaveNoThreadsOfTheirOwnWhileTheirCatalogIsSilent`, `RoundQueueTest` and `ThreadStartsTest`.
+**Tests.** `IdleTablesTest.busyTablesHaveNoThreadsOfTheirOwnWhileTheirCatalogIsSilent`, `RoundQueueTest` and `ThreadStartsTest`. Only the script was run on the old code, and it failed there.

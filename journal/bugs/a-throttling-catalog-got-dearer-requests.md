@@ -19,4 +19,4 @@
 
 **What remains.** Glue's throttling arrives as an exception of its SDK. It slows the polls, but still makes a new client.
 
-**Tests.** `IdleTablesTest.aCatalogThatThrottlesIsAskedLessAndEveryTableGoesOn`, and `SourceBudgetTest.aCatalogThatThrottlesGetsNoNewClientsAndSendsNothingAgain`.
+**Tests.** `IdleTablesTest.aCatalogThatThrottlesIsAskedLessAndEveryTableGoesOn`, and `SourceBudgetTest.aCatalogThatThrottlesGetsNoNewClientsAndSendsNothingAgain`. Only the script was run on the old code, and it failed there.

@@ -9,4 +9,4 @@ From level 7 a resting table's entry in the wake schedule has the version too, s
 
 **Cost.** The first load from Hive, JDBC or Glue asks for the file's size first, to claim its memory.
 
-**Tests.** `SourceBudgetTest`, and `IdleTablesTest.aRestingTablesHomeIsToldTheVersionOfItsSource`.
+**Tests.** `SourceBudgetTest`, and `IdleTablesTest.aRestingTablesHomeIsToldTheVersionOfItsSource`. Only the script was run on the old code, and it failed there.

@@ -9,4 +9,4 @@ One failed table is tried early every 5 s. Once such a try succeeds, the others 
 
 **Cost.** In an outage each resting table is asked once, where the old rule stopped after eight.
 
-**Test.** `IdleTablesTest.sourcesThatAreGoneCostTheOthersNoLook`.
+**Test.** `IdleTablesTest.sourcesThatAreGoneCostTheOthersNoLook`. Only the script was run on the old code, and it failed there.

@@ -10,4 +10,4 @@
 
 **What remains.** A table is counted once it has been loaded, so many that open at the same moment can overdraw the account. A table that is awake, or that another server forwards to, is opened regardless, since it needs its sequencer. Its timeline's events and snapshots are not counted.
 
-**Test.** `IdleTablesTest.openTablesAreCountedAndNoneIsAddedWhileTheirAccountIsFull`.
+**Test.** `IdleTablesTest.openTablesAreCountedAndNoneIsAddedWhileTheirAccountIsFull`. It was not run on the old code. The script now passes.

@@ -121,6 +121,7 @@ def case(site):
 
     def make_resting():
         kit.each(lambda name: kit.follow(server, name), resting)
+        time.sleep(12)  # A new table may have no metrics for ten seconds.
         wait_for("the tables to rest", lambda: time.sleep(1) or len(kit.open_tables(server)) < 9, 1200)
 
     def restart():

@@ -9,6 +9,7 @@ import io.tidemark.timeline.state.SourceName;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -29,26 +30,28 @@ final class KeptMetadata implements AutoCloseable {
     /** @param version null if the catalog names none */
     record Loaded(TableMetadata metadata, MetadataLoad.@Nullable Version version) {}
 
+    private record Kept(Loaded loaded, long bytes) {}
+
+    private final long mostBytes;
     private final Heap.Claim claim;
-    private final Cache<SourceName, Loaded> kept;
+    private final Cache<SourceName, Kept> kept;
 
     KeptMetadata(Scheduler scheduler) {
+        this.mostBytes = scheduler.heap().sizeOf(HeapAccount.SOURCE_METADATA);
         this.claim = scheduler.heap().claim(HeapAccount.SOURCE_METADATA);
         this.kept = Caffeine.newBuilder()
-                .maximumWeight(scheduler.heap().sizeOf(HeapAccount.SOURCE_METADATA))
-                .weigher((SourceName _, Loaded loaded) -> Math.clamp(bytesOf(loaded.metadata), 0, Integer.MAX_VALUE))
                 .expireAfterAccess(KEPT_UNUSED)
                 .expireAfterWrite(KEPT_AT_MOST)
                 .ticker(scheduler::nanoTime)
                 .scheduler(com.github.benmanes.caffeine.cache.Scheduler.systemScheduler())
                 .executor(Runnable::run)
-                .removalListener((_, _, _) -> recount())
+                .<SourceName, Kept>removalListener((_, gone, _) -> count(-Objects.requireNonNull(gone).bytes))
                 .build();
     }
 
     @Nullable
     Loaded of(SourceName name) {
-        return kept.getIfPresent(name);
+        return kept.getIfPresent(name) instanceof Kept found ? found.loaded : null;
     }
 
     /** It does not count as a use. */
@@ -56,13 +59,23 @@ final class KeptMetadata implements AutoCloseable {
         return kept.policy().getIfPresentQuietly(name) != null;
     }
 
+    /** The longest unused make room. The cache's own policy would turn a newcomer away, and its follower would load it again. */
     void keep(SourceName name, Loaded loaded) {
+        kept.invalidate(name);
         if (loaded.version == null) {
-            kept.invalidate(name);
-        } else {
-            kept.put(name, loaded);
+            return;
         }
-        recount();
+        Kept fresh = new Kept(loaded, bytesOf(loaded.metadata));
+        count(fresh.bytes);
+        while (claim.bytes() > mostBytes) {
+            Set<SourceName> oldest =
+                    kept.policy().expireAfterAccess().orElseThrow().oldest(1).keySet();
+            if (oldest.isEmpty()) {
+                break;
+            }
+            kept.invalidateAll(oldest);
+        }
+        kept.put(name, fresh);
     }
 
     void forget(SourceName name) {
@@ -76,17 +89,15 @@ final class KeptMetadata implements AutoCloseable {
     @Override
     public void close() {
         kept.invalidateAll();
-        recount();
     }
 
-    private void recount() {
-        long bytes = kept.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    private void count(long moreBytes) {
         synchronized (claim) {
-            claim.set(bytes);
+            claim.set(claim.bytes() + moreBytes);
         }
     }
 
-    static long bytesOf(TableMetadata metadata) {
+    private static long bytesOf(TableMetadata metadata) {
         return TABLE_BYTES
                 + metadata.snapshots().stream().mapToLong(KeptMetadata::bytesOf).sum()
                 + (long) ENTRY_BYTES * metadata.snapshotLog().size()

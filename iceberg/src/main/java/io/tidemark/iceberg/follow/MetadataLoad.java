@@ -118,6 +118,8 @@ final class MetadataLoad {
 
     /** The same parser, which charges for what it has read. */
     JsonParser charging(JsonParser parser) {
+        // Loads that all grow from nothing fill the account together, and then end one at a time.
+        chargeUpTo(known == null ? 0 : known.jsonBytes);
         long before = jsonBytes;
         return new JsonParserDelegate(parser) {
             private int tokens;

@@ -155,7 +155,10 @@ class SourceBudgetTest {
             long account = heap.sizeOf(HeapAccount.SOURCE_METADATA);
             assertThat(each * names.size()).isGreaterThan(account);
 
-            names.forEach(name -> assertThat(sources.look(name).current().id()).isEqualTo(2000));
+            for (SourceName name : names) {
+                assertThat(sources.look(name).current().id()).isEqualTo(2000);
+                assertThat(sources.needsWholeLoad(name)).isFalse();
+            }
             assertThat(heap.heldOf(HeapAccount.SOURCE_METADATA)).isBetween(each, account);
             assertThat(histories()).isBetween(1L, account / each);
             assertThat(heap.heldOf(HeapAccount.SOURCE_LOADS)).isZero();
