@@ -17,4 +17,4 @@
 
 **What it found.** [One lookup over many files in debt](../bugs/debt-runs-ended-a-server.md) ended the server, and so did [an estimate of a very wide index](../bugs/an-estimate-of-a-wide-index-ended-a-server.md). [Settling](../bugs/settling-ended-a-small-worker.md) ended the worker. Uploads of four values of 8 MiB, and of two lists of a million, got 413, so those dimensions were made smaller to reach the other routes.
 
-**What it lacks.** It does not reach Iceberg clients' writes, a source's deletes, `latest_by`, or the tasks that only very large tables and faults need. Rows and requests at once stay below their stated limits, even in the full run.
+**What it lacks.** It does not reach Iceberg clients' writes, a source's deletes, `latest_by`, or the tasks that only very large tables and faults need. Rows and requests at once stay below their stated limits, even in the full run. That run has not yet passed whole: after the fixes only its table of many rows was run again, without its reads.
