@@ -62,3 +62,31 @@ This has the one gate, manifests in slices, footers in a scattered order, the qu
 Each of the fifty machines ran twenty workers of one slot and 768 MiB. A worker's start had just been made cheap, and the machine that we looked at had all twenty ready within 90 s.
 `follow` then took 51 s, against 15. Twenty cold JVMs shared four cores, and the compilers had 11.6 of a JVM's first 32 core-seconds.
 In the sort each grew to 920 MB, so twenty overfilled a machine and the kernel ended some. Under a tenth was sorted after 115 s, and we stopped it.
+
+## Run 5, a thousand workers, of which 250 work: 252 s
+
+[Surplus workers now stand by](../decisions/a-thousand-workers.md). That is 1.57 times run 3. `follow` took 26 s, the sort 145 s and the merge 79 s, with full cores.
+A file took 9.1 requests against 6.3, and there were 275,000 puts against 119,000, so the pieces did not fit those heaps. **Its answers were not judged.** The source's writers were 494 commits behind, and we stopped the driver.
+
+That backlog is the rig's. Three dumps of the driver's threads all had the one lock's holder in Iceberg's merge of a manifest. With its defaults a source of 240,000 files cannot keep the standard rate on one thread, which is also why earlier runs had its writes at 7 to 16 s.
+A large source now merges its manifests in small steps, as that of `bench rise` does. That is easier for the follower too, which no longer meets a rewritten manifest of 8 MB every few seconds.
+
+## Run 6, imported: 145.1 s
+
+This is 9c7c5ee4b, with the quicker import. The import returned after 15.0 s, against 42.7. The sort ended at 98 s and the merge at 144 s, and no task of the first round was done twice. All 3,860 answers were right.
+
+**Its writes say little.** Their p99 was 39 s in the job and 2.9 s in the idle window, and that of the commit call alone 2.7 and 2.2 s. The driver writes all files and holds their store. It was 46 to 95% busy during the job, and 20% with the same writers afterwards.
+Its heap was still growing, and a fresh page is dear on these machines. In the second half of the idle window, workers mapped the pages of the recent files, and read 750 MB/s from it.
+
+## Run 7, followed, with faults: 156 s
+
+Ten of the fifty workers were killed at 30% of the merge, and came back empty 3 s later. The sequencer was killed at 90% of the merge, and the other server had the table 2.0 s later.
+The server's log has both indexes ready at 155.9 s. The benchmark says 160.0 s, since it first asked the dead server for its counters. The merge began at 97.6 s, and took 58 s where run 6's took 44. The stores gave 121 GB of pieces, against 10.
+All 3,180 answers were right. The source's writes took 129 ms at the median and 2.3 s at the p99.
+
+The lease was given back after 63 minutes, and took 429 core-hours with the rehearsal. About 15 went to a run that we began with a repeated flag, and 15 to waiting for the source's backlog.
+
+## The second lease: its questions
+
+**On a new seed and the merged code, how long do both jobs take, do both indexes verify, and what do commits wait beside an idle window, with the driver's heap touched beforehand? Are a thousand workers' answers right? Are five times the workers three times as fast?**
+The machines are the same. The last question takes a fifth of the table, and its run on 40 cores comes after the other workers have been given back.
