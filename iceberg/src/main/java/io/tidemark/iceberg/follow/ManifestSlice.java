@@ -8,7 +8,6 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,12 +17,11 @@ import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.SeekableInput;
 import org.apache.avro.generic.GenericDatumReader;
-import org.apache.avro.io.BinaryDecoder;
-import org.apache.avro.io.DecoderFactory;
 
 /**
  * Shows a large manifest as a smaller one, of its header and the Avro blocks of one range, so that many workers can read it.
  * Iceberg's reader takes only whole files. A block belongs to the range in which the marker before it begins.
+ * The first range begins at a true block. So then does each next one, since a slice, like any file, must end with a whole block.
  */
 final class ManifestSlice extends ForwardingStore {
     /** More than a usual header or block. */
@@ -70,7 +68,6 @@ final class ManifestSlice extends ForwardingStore {
             byte[] bytes = new byte[header + length];
             input.copy(0, bytes, 0, header);
             input.copy(start, bytes, header, length);
-            requireWholeBlocks(bytes, header);
             return bytes;
         } catch (IOException e) {
             throw new DamagedObjectException(location, "it is not a whole Avro file", e);
@@ -86,21 +83,6 @@ final class ManifestSlice extends ForwardingStore {
         }
         reader.sync(position);
         return reader.previousSync();
-    }
-
-    /** Avro's reader takes a cut block for the file's end. The first range begins at a true block, and so then does each next one. */
-    private static void requireWholeBlocks(byte[] bytes, int header) throws IOException {
-        BinaryDecoder blocks = DecoderFactory.get().binaryDecoder(bytes, header, bytes.length - header, null);
-        byte[] marker = new byte[DataFileConstants.SYNC_SIZE];
-        while (!blocks.isEnd()) {
-            var unusedCount = blocks.readLong();
-            long length = blocks.readLong();
-            blocks.skipFixed(Math.clamp(length, 0, bytes.length));
-            blocks.readFixed(marker);
-            if (!Arrays.equals(marker, 0, marker.length, bytes, header - marker.length, header)) {
-                throw new IOException("A block does not end with the file's marker");
-            }
-        }
     }
 
     /** It keeps what it has read, and takes the range in one request. */

@@ -161,7 +161,9 @@ public final class StoreFileIO implements FileIO {
 
     @Override
     public InputFile newInputFile(String path) {
-        byte[] bytes = store.get(locate(path));
+        String location = locate(path);
+        byte[] bytes = store.get(location);
+        AvroBlocks.requireWhole(location, bytes);
         watcher.accept(path, bytes);
         return new InMemoryInputFile(path, bytes);
     }
