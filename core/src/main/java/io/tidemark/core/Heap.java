@@ -51,7 +51,7 @@ public final class Heap {
     }
 
     public long sizeOf(HeapAccount account) {
-        return (long) (bytes * account.sixteenths / 16);
+        return account.shareOf(bytes);
     }
 
     public synchronized long heldOf(HeapAccount account) {

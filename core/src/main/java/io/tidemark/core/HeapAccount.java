@@ -99,4 +99,8 @@ public enum HeapAccount {
         this.parent = parent;
         this.sixteenths = sixteenths;
     }
+
+    public long shareOf(long heapBytes) {
+        return (long) (heapBytes * sixteenths / 16);
+    }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.engine.build;
 
+import io.tidemark.core.HeapAccount;
 import io.tidemark.engine.dispatch.TaskGroup;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.run.Cut;
@@ -16,7 +17,7 @@ import java.util.stream.IntStream;
  * @param taskRows as in the settings
  * @param rowsPerSecond the build's limit, or 0
  */
-record LargeSizes(long taskRows, int slots, long rowsPerSecond) implements Sizes {
+record LargeSizes(long taskRows, int slots, long heapBytesPerSlot, long rowsPerSecond) implements Sizes {
     private static final int USUAL_PIECES = 2048;
     private static final int MOST_PIECES = 8192;
 
@@ -28,13 +29,23 @@ record LargeSizes(long taskRows, int slots, long rowsPerSecond) implements Sizes
 
     private static final int LEAST_SLOTS_PER_WORKER = 2;
 
+    /** A sorter claims 32 for a row, and a shared pass keeps about 5 for the next index. */
+    private static final int SORT_BYTES_PER_ROW = 32 + 5;
+
+    /** A merge holds its rows as they are stored, and a decoded block of each piece. */
+    private static final int MERGE_BYTES_PER_ROW = 8;
+
+    private static final int MERGE_BYTES_PER_PIECE = 32 << 10;
+
     LargeSizes {
         slots = Math.max(1, slots);
     }
 
     @Override
     public long pieceRows(long segmentRows, long rowsLeft) {
-        long largest = Math.clamp(segmentRows / USUAL_PIECES, taskRows + taskRows / 2, 3 * taskRows);
+        // A larger piece would spill, and its pass would read the next index's chunks again.
+        long fitting = inWholeTasks(HeapAccount.SORTS.shareOf(heapBytesPerSlot) / SORT_BYTES_PER_ROW);
+        long largest = Math.min(fitting, Math.clamp(segmentRows / USUAL_PIECES, taskRows + taskRows / 2, 3 * taskRows));
         long wanted = Math.clamp(rowsLeft / slots, Math.ceilDiv(largest, 2), largest);
         long allowed = rowsPerSecond == 0
                 ? Long.MAX_VALUE
@@ -57,14 +68,22 @@ record LargeSizes(long taskRows, int slots, long rowsPerSecond) implements Sizes
     public List<Cut> cuts(Layout layout, List<Run> pieces, long segmentRows) {
         // Each range asks every worker that has a piece, so on very many workers some slots had better stay empty.
         long worthAsking = Math.min(pieces.size(), slots / LEAST_SLOTS_PER_WORKER) * taskRows / REQUESTS_PER_TASK_ROWS;
+        // A larger range would be read in turns, with a request for each piece in place of one for each worker.
+        long bytesForRows = HeapAccount.MERGES.shareOf(heapBytesPerSlot) - (long) MERGE_BYTES_PER_PIECE * pieces.size();
+        long mostHalfRows = Math.min(4 * taskRows, inWholeTasks(bytesForRows / MERGE_BYTES_PER_ROW / 2));
         long halfRows = Math.clamp(
-                Math.max(segmentRows / ((long) HALF_RANGES_PER_SLOT * slots), worthAsking), taskRows, 4 * taskRows);
+                Math.max(segmentRows / ((long) HALF_RANGES_PER_SLOT * slots), worthAsking), taskRows, mostHalfRows);
         List<Cut> halves =
                 MergePlan.cuts(layout, pieces, (int) Math.min(MOST_PIECES, Math.ceilDiv(segmentRows, halfRows)));
         return IntStream.range(0, halves.size())
                 .filter(cut -> cut % 2 == 1 || cut >= halves.size() - slots)
                 .mapToObj(halves::get)
                 .toList();
+    }
+
+    /** At least one. What is cut off leaves room for rough estimates. */
+    private long inWholeTasks(long rows) {
+        return Math.max(1, rows / taskRows) * taskRows;
     }
 
     @Override

@@ -19,7 +19,7 @@ sealed interface Sizes permits BackfillSizes, LargeSizes {
         int slots = term.board().slotsOf(workers);
         boolean distant = !term.node().store().distance().near();
         return isLarge(segmentRows, settings)
-                ? new LargeSizes(settings.taskRows(), slots, rowsPerSecond)
+                ? new LargeSizes(settings.taskRows(), slots, term.board().heapBytesPerSlot(), rowsPerSecond)
                 : new BackfillSizes(settings.taskRows(), slots, rowsPerSecond, distant);
     }
 

@@ -61,6 +61,7 @@ public final class TaskBoard implements StoreQueues.Workers {
     private final Map<String, Long> stoppedNanos = new TreeMap<>();
 
     private @Nullable OwnDeaths ownDeaths;
+    private Map<String, Long> heapBytesByNode = Map.of();
     private long nextLeaseId;
     private int mostSlots;
     private @Nullable List<String> byName;
@@ -83,6 +84,21 @@ public final class TaskBoard implements StoreQueues.Workers {
     /** By the names of the workers' nodes. It counts from the next review on. */
     public synchronized void noteCpus(Map<String, Cpus> byNode) {
         standbys.note(byNode);
+    }
+
+    /** By the names of the workers' nodes. */
+    public synchronized void noteHeaps(Map<String, Long> bytesByNode) {
+        heapBytesByNode = bytesByNode;
+    }
+
+    /** The median of the workers on duty, so that an odd one does not size the tasks of all. The greatest number if none has told. */
+    public synchronized long heapBytesPerSlot() {
+        long[] told = onDuty.stream()
+                .filter(seat -> seat.mostSlots > 0 && heapBytesByNode.containsKey(WorkerNames.nodeOf(seat.worker)))
+                .mapToLong(seat -> heapBytesByNode.getOrDefault(WorkerNames.nodeOf(seat.worker), 0L) / seat.mostSlots)
+                .sorted()
+                .toArray();
+        return told.length == 0 ? Long.MAX_VALUE : told[told.length / 2];
     }
 
     /** For a task of no table's job. */

@@ -1,12 +1,15 @@
 package io.tidemark.engine.build;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Run;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BackfillSizesTest {
     private static final long TASK_ROWS = 4 << 20;
@@ -62,10 +65,28 @@ class BackfillSizesTest {
     void aLargeMergeOnVeryManyWorkersHasFewerRanges() {
         long rows = 3_000_000_000L;
         List<Run> pieces = Collections.nCopies(950, new Run(new long[0], new int[0], List.of()));
-        assertThat(new LargeSizes(TASK_ROWS, 120, 0).cuts(Layout.HASH, pieces, rows))
+        assertThat(new LargeSizes(TASK_ROWS, 120, Long.MAX_VALUE, 0).cuts(Layout.HASH, pieces, rows))
                 .hasSizeGreaterThan(350);
-        assertThat(new LargeSizes(TASK_ROWS, 1920, 0).cuts(Layout.HASH, pieces, rows))
+        assertThat(new LargeSizes(TASK_ROWS, 1920, Long.MAX_VALUE, 0).cuts(Layout.HASH, pieces, rows))
                 .hasSizeBetween(150, 200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 1", "400, 1", "762, 2", "900, 3", "1090, 3", "64000, 3"})
+    void aLargePieceFitsTheHeapOfASlot(long heapMib, int tasks) {
+        long rows = 31_500_000_000L;
+        assertThat(new LargeSizes(TASK_ROWS, 250, heapMib << 20, 0).pieceRows(rows, rows))
+                .isEqualTo(tasks * TASK_ROWS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"762, 4300, 1378", "900, 3000, 1065", "1090, 3000, 1065", "64000, 3000, 1065"})
+    void aLargeRangeFitsTheHeapOfASlot(long heapMib, int pieces, int cuts) {
+        List<Run> runs = Collections.nCopies(pieces, new Run(new long[0], new int[0], List.of()));
+        assertThat(new LargeSizes(TASK_ROWS, 250, heapMib << 20, 0)
+                        .cuts(Layout.HASH, runs, 31_500_000_000L)
+                        .size())
+                .isCloseTo(cuts, within(2));
     }
 
     @Test

@@ -130,6 +130,15 @@ class TaskBoardTest {
         assertThat(thoseThatGetTasks(left)).isEqualTo(crowded.subList(2, 7));
     }
 
+    @Test
+    void aSlotsHeapIsThatOfTheMiddleWorker() {
+        thoseThatGetTasks(List.of("http://a:1", "http://b:1", "http://c:1", "http://silent:1"));
+        assertThat(board.heapBytesPerSlot()).isEqualTo(Long.MAX_VALUE);
+
+        board.noteHeaps(Map.of("http://a:1", 9000L, "http://b:1", 100L, "http://c:1", 700L, "http://server:1", 9999L));
+        assertThat(board.heapBytesPerSlot()).isEqualTo(700);
+    }
+
     /** Each is named after its URL, has one slot, and ends its task at once. */
     private List<String> thoseThatGetTasks(List<String> workers) {
         return workers.stream()

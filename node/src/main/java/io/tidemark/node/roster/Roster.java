@@ -37,6 +37,7 @@ public final class Roster implements Membership {
     private volatile long smallestServerHeapBytes = Runtime.getRuntime().maxMemory();
     private volatile List<String> liveServers = List.of();
     private volatile Map<String, Cpus> cpus = Map.of();
+    private volatile Map<String, Long> heapBytes = Map.of();
 
     /** @param levelDelay how long a silent node still holds the level down, and so how long a server listens before it raises it */
     Roster(Scheduler clock, NodeHeader own, int readableLevel, Duration levelDelay) {
@@ -84,6 +85,9 @@ public final class Roster implements Membership {
                 .map(Member::nodeHeader)
                 .flatMap(node -> Cpus.parse(node.cpus()).map(known -> Map.entry(node.name(), known)).stream())
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (one, _) -> one));
+        heapBytes = present().stream()
+                .map(Member::nodeHeader)
+                .collect(Collectors.toMap(NodeHeader::name, NodeHeader::heapBytes, Math::min));
         boolean listened = clock.since(listeningSinceNanos).compareTo(levelDelay) >= 0;
         smallestServerHeapBytes = present().stream()
                 .map(Member::nodeHeader)
@@ -102,6 +106,11 @@ public final class Roster implements Membership {
     @Override
     public Map<String, Cpus> cpus() {
         return cpus;
+    }
+
+    @Override
+    public Map<String, Long> heapBytes() {
+        return heapBytes;
     }
 
     private int lowestLevelHeard() {

@@ -6,6 +6,7 @@ import io.tidemark.core.Cpus;
 import io.tidemark.core.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -27,6 +28,14 @@ class RosterTest {
 
         assertThat(roster.cpus()).containsOnlyKeys("pinned");
         assertThat(roster.cpus().values()).extracting(Cpus::count).containsExactly(5);
+    }
+
+    @Test
+    void itKnowsEachNodesHeap() {
+        roster.heard("o,6,0.6.0,older,,1000");
+        roster.review();
+
+        assertThat(roster.heapBytes()).containsExactly(Map.entry("older", 1000L));
     }
 
     @Test

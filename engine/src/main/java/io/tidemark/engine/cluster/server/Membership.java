@@ -25,6 +25,11 @@ public interface Membership {
         return Map.of();
     }
 
+    /** By the nodes' names. */
+    default Map<String, Long> heapBytes() {
+        return Map.of();
+    }
+
     /** The highest feature level that this node can read. */
     default int readableLevel() {
         return FeatureLevel.NEWEST;

@@ -138,6 +138,7 @@ public final class Server implements AutoCloseable {
         host.lifetime().repeat("Judging the stores", StepDownPolicy.INTERVAL, stepDown::review);
         host.lifetime().repeat("Reviewing tasks", REVIEW_INTERVAL, () -> {
             host.board().noteCpus(host.placement().membership().cpus());
+            host.board().noteHeaps(host.placement().membership().heapBytes());
             host.board().review();
         });
         queues.watch(
