@@ -76,6 +76,7 @@ def single(report: dict[str, Any]) -> str:
         f"{writes['idle']['p99']:.0f}/{writes['treated']['p99']:.0f} ms "
         "{percent:+.0f} ({low:.0f} to {high:.0f}) ".format(**writes["rise"])
         + f"control {writes['control']['percent']:+.0f} quiet x{builds['times_quiet']:.2f} "
+        f"cpu x{builds['cpu_times_quiet']:.2f} cores {builds['cores_used']:.1f}/{builds['quiet_cores_used']:.1f} "
         f"lock {builds['longest_lock_ms']:.0f}"
     )
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs `bench rise` in the six set-ups of docs/performance/build.md, side by side on 32 cores. It needs 110 GB of memory.
+# Runs `bench rise` in the seven set-ups of docs/performance/build.md, side by side on 32 cores. It needs 120 GB of memory.
 # Usage: rises.sh FOLDER SEED [more flags of the benchmark]
 # Each report is left as FOLDER/SETUP.SEED.json, for rises.py. Give a FOLDER in memory, and a new SEED for each round.
 set -euo pipefail
@@ -26,8 +26,10 @@ rise() {
 
 narrow=(--rows 10000000)
 wide=(--table wide --rows 500000 --rows-per-file 32768 --rows-per-commit 300)
+# Writers use a fifth of a core, so two pairs of set-ups share theirs.
 rise folder-narrow 0-1 --cpus 2-4 "${narrow[@]}" &
-rise minio-delayed 6-7 --cpus 8-9 --minio --minio-cpus 5 --store-delay "${narrow[@]}" &
+rise folder-latest-by 0-1 --cpus 6-7 --latest-by "${narrow[@]}" &
+rise minio-delayed 10-11 --cpus 8-9 --minio --minio-cpus 5 --store-delay "${narrow[@]}" &
 rise folder-wide 10-11 --cpus 12-13 "${wide[@]}" &
 rise minio-narrow 14-15 --cpus 16-17 --minio --minio-cpus 18-19 "${narrow[@]}" &
 rise minio-wide 20-21 --cpus 22-23 --minio --minio-cpus 24-25 "${wide[@]}" &

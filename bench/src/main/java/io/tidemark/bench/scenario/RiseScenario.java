@@ -27,8 +27,18 @@ public record RiseScenario(
      * Medians, but for the longest locked step.
      *
      * @param timesQuiet the time for each row under ingest, over that with none
+     * @param cpuTimesQuiet the same for the nodes' CPU time, which includes all that the ingest itself costs them meanwhile
+     * @param coresUsed by the nodes
      */
-    record Builds(int count, double seconds, double quietSeconds, double timesQuiet, double longestLockMs) {}
+    record Builds(
+            int count,
+            double seconds,
+            double quietSeconds,
+            double timesQuiet,
+            double cpuTimesQuiet,
+            double coresUsed,
+            double quietCoresUsed,
+            double longestLockMs) {}
 
     record Figures(
             Alternation.Comparison writeMs,
@@ -101,11 +111,16 @@ public record RiseScenario(
 
     private static Builds summary(List<IndexBuild.Result> builds, List<IndexBuild.Result> quiet) {
         ToDoubleFunction<IndexBuild.Result> perRow = build -> build.seconds() / build.rows();
+        ToDoubleFunction<IndexBuild.Result> cpuPerRow = build -> build.usage().coreSeconds() / build.rows();
+        ToDoubleFunction<IndexBuild.Result> cores = build -> build.usage().coreSeconds() / build.seconds();
         return new Builds(
                 builds.size(),
                 median(builds, IndexBuild.Result::seconds),
                 median(quiet, IndexBuild.Result::seconds),
                 median(builds, perRow) / median(quiet, perRow),
+                median(builds, cpuPerRow) / median(quiet, cpuPerRow),
+                median(builds, cores),
+                median(quiet, cores),
                 IndexBuild.longestLockMs(builds));
     }
 
