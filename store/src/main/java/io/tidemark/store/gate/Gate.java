@@ -45,6 +45,11 @@ public final class Gate {
         return (pace == null || pace.hasSpareRoom(now)) && (!urgency.isBackground() || places.hasSpare(now));
     }
 
+    /** Whether commits are using this store, and it is so quick that one large put would hold them up. */
+    public synchronized boolean suffersFromBursts() {
+        return places.steering.isQuick();
+    }
+
     /** Of the places for background work, or zero while there is none. */
     public synchronized int limit() {
         int limit = places.steering.limit(scheduler.nanoTime());

@@ -104,6 +104,10 @@ final class GatedClient extends DelegatingS3Client {
                         errandFor(object.key()).urgency());
     }
 
+    boolean suffersFromBursts() {
+        return gate().suffersFromBursts();
+    }
+
     @Override
     protected <T extends S3Request, R> R invokeOperation(T request, Function<T, R> operation) {
         String key = request.getValueForField("Key", String.class)

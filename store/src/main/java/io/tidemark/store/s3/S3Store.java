@@ -49,6 +49,9 @@ public final class S3Store implements ObjectStore {
     /** Listings must show it, and MinIO with several drives can hide an object while it is written again. Its sequencer has other names to try. */
     private static final Pattern SLOT = Pattern.compile("log/[^/]+/terms/.*-slot-");
 
+    /** What tasks write. It is far smaller than the 10,000 small parts that an object can have. */
+    private static final Pattern WORK = Pattern.compile("tables/[^/]+/work/");
+
     private final S3Address root;
     private final S3Endpoint endpoint;
     private final Optional<String> remoteHost;
@@ -140,7 +143,12 @@ public final class S3Store implements ObjectStore {
     public Upload upload(String location) {
         // Only a purge looks for marks, and only among the tables' own objects.
         return new S3Upload(
-                client, own(location), location.startsWith("tables/") ? below(Unfinished.newMarkOf(location)) : null);
+                client,
+                own(location),
+                location.startsWith("tables/") ? below(Unfinished.newMarkOf(location)) : null,
+                WORK.matcher(location).lookingAt() && client.suffersFromBursts()
+                        ? S3Upload.SMALL_PART_BYTES
+                        : S3Upload.PART_BYTES);
     }
 
     @Override

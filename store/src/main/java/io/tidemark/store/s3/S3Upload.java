@@ -26,6 +26,9 @@ import software.amazon.awssdk.services.s3.model.CompletedPart;
  */
 final class S3Upload extends Upload {
     static final int PART_BYTES = 16 << 20;
+    /** The least that S3 takes. */
+    static final int SMALL_PART_BYTES = 5 << 20;
+
     private static final Logger LOG = LoggerFactory.getLogger(S3Upload.class);
     private static final int PARTS_IN_FLIGHT = 3;
     private static final Executor SENDERS = Executors.newCachedThreadPool(work -> {
@@ -34,6 +37,7 @@ final class S3Upload extends Upload {
         return thread;
     });
 
+    private final int partBytes;
     private final S3Client client;
     private final S3Address object;
     private final @Nullable S3Address mark;
@@ -44,7 +48,8 @@ final class S3Upload extends Upload {
     private boolean closed;
 
     /** @param mark a hidden object that is there while parts may be, so that {@link S3Multiparts} knows which key to ask for */
-    S3Upload(S3Client client, S3Address object, @Nullable S3Address mark) {
+    S3Upload(S3Client client, S3Address object, @Nullable S3Address mark, int partBytes) {
+        this.partBytes = partBytes;
         this.mark = mark;
         this.client = client;
         this.object = object;
@@ -55,15 +60,13 @@ final class S3Upload extends Upload {
         Objects.checkFromIndexSize(offset, length, bytes.length);
         requireOpen();
         for (int done = 0; done < length; ) {
-            if (filled == PART_BYTES) {
+            if (filled == partBytes) {
                 sendOrDiscard(this::sendPart);
             }
-            int count = Math.min(length - done, PART_BYTES - filled);
+            int count = Math.min(length - done, partBytes - filled);
             if (filled + count > buffer.length) {
                 byte[] larger = Buffers.take(
-                        parts.isEmpty()
-                                ? Math.min(PART_BYTES, Math.max(filled + count, 4 * buffer.length))
-                                : PART_BYTES);
+                        parts.isEmpty() ? Math.min(partBytes, Math.max(filled + count, 4 * buffer.length)) : partBytes);
                 System.arraycopy(buffer, 0, larger, 0, filled);
                 Buffers.giveBack(buffer);
                 buffer = larger;
