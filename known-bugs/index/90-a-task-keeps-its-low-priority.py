@@ -3,6 +3,8 @@
 With --control they run from the start, so the task begins at normal priority.
 """
 
+# Fixed.
+
 import os
 import time
 from pathlib import Path

@@ -236,6 +236,14 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         return errand.during(work);
     }
 
+    /** Throws {@link StarvedException} on a prepared thread once all work is urgent. */
+    @Override
+    public void giveWay() {
+        if (prepares && IS_PREPARED.get() && allIsUrgent.getAsBoolean()) {
+            throw new StarvedException();
+        }
+    }
+
     @Override
     public void betweenSteps() {
         share.betweenSteps();

@@ -66,6 +66,7 @@ public final class YieldingScheduler implements Scheduler {
 
     @Override
     public void giveWay() {
+        inner.giveWay();
         // With every core busy, the threads that bring a stop would each wait for the end of a time slice.
         if (expectsStops && nanoTime() - offeredNanos.get()[0] > OFFER_GAP_NANOS) {
             inner.offerCore();

@@ -2,6 +2,7 @@ package io.tidemark.engine.cluster.worker;
 
 import io.micrometer.core.instrument.Gauge;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.StarvedException;
 import io.tidemark.core.Urgency;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.dispatch.TaskBoard;
@@ -13,6 +14,8 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.gate.Gates;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** What a worker's tasks run with, which keeps them out of the way of the commits of all its servers. */
@@ -56,6 +59,16 @@ final class Lanes {
     CompletableFuture<?> start(Lane lane, Runnable task) {
         boolean urgent = (lane == Lane.QUICK || lane == Lane.UPKEEP) && upkeepIsBehind();
         return urgent ? forTasks.startUrgently(task) : forTasks.start(task);
+    }
+
+    /** A task that starves at a low priority begins again at the usual one. */
+    <R> R run(Lane lane, Function<NodeContext, R> task) {
+        Supplier<R> work = () -> OneAtATime.ifCrowded(contextOf(lane), task);
+        try {
+            return work.get();
+        } catch (StarvedException starved) {
+            return forTasks.await(forTasks.fork(work));
+        }
     }
 
     /** Only on the server's machine can a task's computing slow a write. */

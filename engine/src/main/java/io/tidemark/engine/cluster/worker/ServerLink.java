@@ -143,9 +143,7 @@ final class ServerLink {
     private Object run(Message.Assignment assignment) {
         try {
             Task<?> task = decode(assignment);
-            return JobCosts.of(
-                    task.getClass().getSimpleName(),
-                    () -> OneAtATime.ifCrowded(lanes.contextOf(assignment.lane()), task::run));
+            return JobCosts.of(task.getClass().getSimpleName(), () -> lanes.run(assignment.lane(), task::run));
         } catch (StoreFault e) {
             throw e.kind() == StoreFault.Kind.DENIED
                     ? ErrorCode.INVALID.error("The store refuses worker " + worker + ". " + e.getMessage(), e)

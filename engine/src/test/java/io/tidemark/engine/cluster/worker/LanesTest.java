@@ -16,6 +16,8 @@ import io.tidemark.store.wrapper.ForwardingStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +30,8 @@ class LanesTest {
     private static final Message.Assignments GO = new Message.Assignments(List.of(), false, 0, null);
 
     private final ThreadLocal<Boolean> lowered = ThreadLocal.withInitial(() -> false);
-    private final SystemScheduler scheduler = new SystemScheduler(() -> lowered.set(true));
+    private final AtomicBoolean starved = new AtomicBoolean();
+    private final SystemScheduler scheduler = new SystemScheduler(() -> lowered.set(true), starved::get);
     private final ObjectStore stores = new ForwardingStore(new MemoryStore()) {
         @Override
         public Capabilities capabilitiesOf(String location) {
@@ -74,6 +77,23 @@ class LanesTest {
         assertThat(Lane.values())
                 .filteredOn(lane -> forksAtLowPriority(lane, true))
                 .containsExactly(Lane.READ, Lane.BUILD);
+    }
+
+    @Test
+    void aTaskThatStarvesBeginsAgainAtTheUsualPriority() {
+        List<Boolean> low = new CopyOnWriteArrayList<>();
+
+        lanes.start(
+                        Lane.BUILD,
+                        () -> lanes.run(Lane.BUILD, node -> {
+                            low.add(lowered.get());
+                            starved.set(true);
+                            node.scheduler().giveWay();
+                            return true;
+                        }))
+                .join();
+
+        assertThat(low).containsExactly(true, false);
     }
 
     private boolean forksAtLowPriority(Lane lane, boolean behind) {
