@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs `bench rise` in the seven set-ups of docs/performance/build.md, side by side on 32 cores. It needs 120 GB of memory.
-# Usage: rises.sh FOLDER SEED [more flags of the benchmark]
+# Usage: [MAX_SECONDS=700] rises.sh FOLDER SEED [more flags of the benchmark]
 # Each report is left as FOLDER/SETUP.SEED.json, for rises.py. Give a FOLDER in memory, and a new SEED for each round.
 set -euo pipefail
 tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark
@@ -18,7 +18,7 @@ rise() {
   local work=$dir/$1.$seed
   mkdir -p "$work"
   taskset -c "$2" "$tidemark" bench rise --seed "$seed" --dir "$work" --list-commits --limit 100 \
-    --warm-seconds 30 --window-seconds 8 --max-seconds 700 \
+    --warm-seconds 30 --window-seconds 8 --max-seconds "${MAX_SECONDS:-700}" \
     --server-heap-mib 3000 --server-jvm=-Xms3000m --server-jvm=-XX:+AlwaysPreTouch --worker-heap-mib 3000 \
     "${@:3}" "${more[@]}" >"$work.json" 2>"$work.log" || echo "$1 failed: see $work.log" >&2
   rm -rf "$work"
