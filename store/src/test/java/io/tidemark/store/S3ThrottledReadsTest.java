@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.tidemark.core.Deadline;
 import io.tidemark.core.Errand;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -86,6 +89,18 @@ class S3ThrottledReadsTest {
         try (SystemScheduler scheduler = new SystemScheduler()) {
             assertThatThrownBy(() -> scheduler.on(Errand.current().asSpare(), () -> store.stat(THROTTLED)))
                     .isInstanceOf(StoreFault.class);
+        }
+        assertThat(requests).hasValue(1);
+    }
+
+    @Test
+    void aRefusedReadIsNotRepeatedForACallerWhoHasLeft() {
+        try (SystemScheduler scheduler = new SystemScheduler();
+                Scheduler.Bound request = scheduler.bound(() -> false)) {
+            while (!scheduler.deadline().callerHasLeft()) {
+                scheduler.sleep(Duration.ofMillis(10));
+            }
+            assertThatThrownBy(() -> store.stat(THROTTLED)).isInstanceOf(Deadline.Passed.class);
         }
         assertThat(requests).hasValue(1);
     }
