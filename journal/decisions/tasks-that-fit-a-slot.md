@@ -15,6 +15,8 @@ One such worker showed it on 400 files of the customer's table, with `segment_ro
 
 The collections matter beyond their 0.1 s each, since each takes the pooled sorters and buffers away.
 
+A second run with the smaller pieces took 34.9 core-seconds. Two with `-XX:+UseTransparentHugePages` took 36.8 and 37.7, so small workers keep their flags.
+
 Each node's header already gave its heap. The board now knows the heap of a slot on the median worker, and `LargeSizes` makes a piece as many whole `task_rows` as fit there. From 900 MiB, which is the least that a worker gives a slot by default, nothing changes.
 
 | Option | Verdict |
