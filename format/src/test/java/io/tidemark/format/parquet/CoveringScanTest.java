@@ -1,8 +1,11 @@
 package io.tidemark.format.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Allowance;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.format.key.CoveringKeys;
 import io.tidemark.format.key.KeyBatchBuilder;
 import io.tidemark.format.key.KeyBuffer;
@@ -15,10 +18,13 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Entries that are made a column at a time are those that writers make a row at a time. */
 class CoveringScanTest {
@@ -60,6 +66,32 @@ class CoveringScanTest {
 
         assertThat(byColumn.equals(byRow)).isTrue();
         assertThat(marking.equals(byRow)).isTrue();
+    }
+
+    /** A wait for memory also ends when its request does, which says nothing about the file. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEndedWaitForMemoryIsNoFaultOfAValue(boolean marking) {
+        IndexTerms terms = IndexTerms.parse(SCHEMA, List.of("at"), "index");
+        List<Column> carried = List.of(SCHEMA.column("n"));
+        TidemarkException ended = ErrorCode.UNAVAILABLE.error("The request's caller has left");
+        AtomicInteger claims = new AtomicInteger();
+        Consumer<Allowance> scan = memory -> terms.scan(file, carried)
+                .markingUnreadable(marking ? carried : List.of())
+                .countedIn(memory)
+                .run(any -> {});
+        scan.accept(any -> claims.incrementAndGet());
+
+        assertThat(claims).hasPositiveValue();
+        for (int failing = 0; failing < claims.get(); failing++) {
+            AtomicInteger left = new AtomicInteger(failing);
+            assertThatThrownBy(() -> scan.accept(any -> {
+                        if (left.getAndDecrement() == 0) {
+                            throw ended;
+                        }
+                    }))
+                    .isSameAs(ended);
+        }
     }
 
     /** In {@code rare}, few batches have a byte that needs an escape, and one has it last. */

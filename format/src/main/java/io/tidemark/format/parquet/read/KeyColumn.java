@@ -1,6 +1,8 @@
 package io.tidemark.format.parquet.read;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.NoRoomException;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.key.KeyedValues;
@@ -327,10 +329,8 @@ final class KeyColumn {
                 conversion.keys(stream.page().values(), from, to, unmapped, true);
                 functions.putAll(unmapped.batch(), target, last);
             }
-        } catch (NoRoomException e) {
-            throw e;
         } catch (RuntimeException e) {
-            throw Cursor.unfit(stream, e);
+            throw isOfAValue(e) ? Cursor.unfit(stream, e) : e;
         }
     }
 
@@ -339,13 +339,20 @@ final class KeyColumn {
         for (int next = from; next < to; next = from + target.count() - before) {
             try {
                 conversion.keys(values, next, to, target, last);
-            } catch (NoRoomException e) {
-                throw e;
-            } catch (RuntimeException unfit) {
+            } catch (RuntimeException e) {
+                if (!isOfAValue(e)) {
+                    throw e;
+                }
                 target.putUnreadable();
                 target.endKey();
             }
         }
+    }
+
+    /** A buffer that grows may be refused its memory, or wait for it until the request ends. */
+    private static boolean isOfAValue(RuntimeException failure) {
+        return !(failure instanceof NoRoomException
+                || (failure instanceof TidemarkException error && error.code() == ErrorCode.UNAVAILABLE));
     }
 
     /** The header of a list's page does not count its rows. */
