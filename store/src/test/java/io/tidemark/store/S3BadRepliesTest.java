@@ -8,7 +8,9 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.StoreFault;
+import io.tidemark.core.SystemScheduler;
 import io.tidemark.store.s3.S3Address;
 import io.tidemark.store.s3.S3Errors;
 import io.tidemark.store.s3.S3Store;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Deque;
 import java.util.List;
@@ -95,6 +98,20 @@ class S3BadRepliesTest {
     void getRetriesEmptyShortAndThrottledReplies() {
         script.addAll(List.of(EMPTY, new Reply(200, null, 4, "ab"), new Reply(503, null, 0, ""), WHOLE));
         assertThat(store.get("key")).asString().isEqualTo("abcd");
+    }
+
+    @Test
+    void aRequestThatIsServedMayStandInLineAgain() {
+        play(WHOLE);
+        try (SystemScheduler scheduler = new SystemScheduler();
+                Scheduler.Bound request = scheduler.bound(() -> true)) {
+            Duration whole = scheduler.deadline().left();
+            scheduler.backOff(Duration.ofMillis(1));
+            assertThat(scheduler.deadline().left()).isLessThan(whole);
+
+            store.get("key");
+            assertThat(scheduler.deadline().left()).isEqualTo(whole);
+        }
     }
 
     @Test

@@ -158,6 +158,8 @@ final class GatedClient extends DelegatingS3Client {
             HOLDS_A_PLACE.set(true);
             R reply = operation.apply(request);
             noteAnswer(gated);
+            // With many threads at a throttled store, one of them always stands in line.
+            scheduler.deadline().renew();
             return reply;
         } catch (S3Exception reply) {
             if (reply.statusCode() < HttpStatusCode.INTERNAL_SERVER_ERROR && !isRefusal(reply)) {
