@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpecParser;
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * and times of its own, so this writes the JSON of the specification.
  */
 public final class MetadataJson {
+    /** As an object of Iceberg's, as text, in a tree and in the reply. */
+    private static final long BYTES_PER_ENTRY = 2 << 10;
+
+    private static final int FEW_ENTRIES = 256;
     /** In the summary of a snapshot that stands for no commit. */
     public static final String BARRIER = "tidemark.barrier";
 
@@ -52,6 +57,17 @@ public final class MetadataJson {
     }
 
     private MetadataJson() {}
+
+    /**
+     * Reserves memory for the metadata of one reply. That of most tables is small, and must not wait behind large plans.
+     *
+     * @param entries the fields of its schemas, and any long list of snapshots
+     */
+    public static void claim(LongConsumer memory, long entries) {
+        if (entries > FEW_ENTRIES) {
+            memory.accept(entries * BYTES_PER_ENTRY);
+        }
+    }
 
     /** The last snapshot is the current one. */
     public static ObjectNode of(

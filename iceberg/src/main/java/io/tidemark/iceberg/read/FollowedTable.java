@@ -10,12 +10,14 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.iceberg.follow.IcebergSources;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.iceberg.metadata.MetadataJson;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
@@ -112,7 +114,14 @@ public final class FollowedTable {
         return snapshot;
     }
 
-    public JsonNode metadataFor(Dialect dialect) {
+    /** @param memory is told what it will take, before it is made */
+    public JsonNode metadataFor(Dialect dialect, LongConsumer memory) {
+        MetadataJson.claim(
+                memory,
+                metadata.snapshots().size()
+                        + metadata.schemas().stream()
+                                .mapToLong(schema -> schema.idToName().size())
+                                .sum());
         return PythonMetadata.addedToFollowed((ObjectNode) metadata(), dialect);
     }
 

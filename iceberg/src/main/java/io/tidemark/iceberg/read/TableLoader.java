@@ -6,6 +6,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.source.SourceHead;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.IcebergView;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 
@@ -44,11 +46,18 @@ public final class TableLoader {
         this.shared = new SharedLoads(context.scheduler());
     }
 
-    /** Starts again if cleanup takes a listed snapshot meanwhile. */
-    public Loaded load(Server server, String name, Audience audience) {
+    /**
+     * Starts again if cleanup takes a listed snapshot meanwhile.
+     *
+     * @param memory is told what the metadata will take, before that is made
+     */
+    public Loaded load(Server server, String name, Audience audience, LongConsumer memory) {
         for (int attempt = 1; ; attempt++) {
             try {
                 CatalogTable table = CatalogTable.open(server, name);
+                MetadataJson.claim(
+                        memory,
+                        SourceHead.fieldsIn(table.state().schema().columns()).count());
                 if (!audience.slowToLoad(table.state())) {
                     return load(table, audience, audience.withManifests(table.state()));
                 }
@@ -106,7 +115,8 @@ public final class TableLoader {
     public JsonNode forExport(Server server, String name, boolean copies) {
         CatalogTable table = CatalogTable.open(server, name);
         ObjectNode etags = new HandedFiles(context).etags(table);
-        ObjectNode metadata = load(server, name, Audience.EXPORT).metadata().deepCopy();
+        ObjectNode metadata =
+                load(server, name, Audience.EXPORT, _ -> {}).metadata().deepCopy();
         table.current().ifPresent(snapshot -> {
             SnapshotFiles files = new SnapshotFiles(context, table, snapshot, Dialect.PLAIN, Set.of());
             boolean misread = files.needsCopiesForExport(copies);

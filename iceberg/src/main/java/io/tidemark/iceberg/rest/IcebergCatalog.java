@@ -476,7 +476,7 @@ public final class IcebergCatalog {
             return toHandle(
                     call,
                     occasion,
-                    followed.get().metadataFor(call.dialect),
+                    followed.get().metadataFor(call.dialect, call.memory),
                     followed.get().metadataLocation(),
                     client);
         }
@@ -488,7 +488,7 @@ public final class IcebergCatalog {
             call.memory.accept(BYTES_PER_BARRIER
                     * CatalogTable.open(server, table).state().snapshots().size());
         }
-        TableLoader.Loaded loaded = loader.load(server, table, audience);
+        TableLoader.Loaded loaded = loader.load(server, table, audience, call.memory);
         boolean needsPlans = (call.client == ClientKind.MANIFESTS || call.client == ClientKind.UNKNOWN)
                 && call.dialect.mayBeJava()
                 && !audience.plansItself()

@@ -34,6 +34,7 @@ import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -92,6 +93,28 @@ class IcebergCatalogTest {
         assertThat(post("/default/tables/t", "{'requirements': [], 'updates': []}")
                         .status())
                 .isEqualTo(500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, false", "2000, true"})
+    void theLoadOfAWideTableClaimsMemory(int width, boolean claims) {
+        List<ColumnDefinition> columns = LongStream.range(0, width)
+                .mapToObj(number -> new ColumnDefinition("c" + number, "long", false))
+                .toList();
+        server.createTable(new TableDefinition("t", Schemas.create(columns, List.of()), Retention.DEFAULT));
+        AtomicLong claimed = new AtomicLong();
+        Reply reply = catalog.handle(
+                "GET",
+                "/v1/namespaces/default/tables/t",
+                Map.of(),
+                Map.of(),
+                new byte[0],
+                Caller.PRESENT,
+                claimed::set,
+                new Owner(policy));
+
+        assertThat(reply.status()).isEqualTo(200);
+        assertThat(claimed.get() > reply.body().length).isEqualTo(claims);
     }
 
     @Test
