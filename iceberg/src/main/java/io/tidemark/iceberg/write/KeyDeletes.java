@@ -237,7 +237,7 @@ final class KeyDeletes {
                     declaredUpserts || parquet.fieldsOf(keys.location()).size() == keyColumns.size();
             String advice = ofUpserts
                     ? "If Flink's input has no such delete, set table.exec.sink.upsert-materialize to NONE"
-                    : "If the job only has late updates, use upsert mode or the catalog option warehouse=upserts";
+                    : "If the job only has late updates, restore it with the catalog option warehouse=upserts";
             parquet.open(keys).rows(keyColumns).forEachRemaining(key -> {
                 ByteBuffer encoded = ByteBuffer.wrap(encoder.encode(key));
                 if (unsuperseded.get(encoded) instanceof Deleted earlier
