@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client of Iceberg Java appends after it has scanned the table, while another writer commits. */
 @Tag("slow")
@@ -278,6 +279,27 @@ class ReadThenAppendTest extends WithJavaCatalog {
             writer.delete("second", List.<Object[]>of(new Object[] {1}));
             insertAs(engine, session.loadTable(name(name)), 3);
             insertAs(engine, session.loadTable(name(name)), 1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"altered", "refused"})
+    void sparkKeepsItsCacheThroughAnAlterationOrAnotherRefusal(String name) throws IOException {
+        create(name, KEYED);
+        otherWrites(name, 1);
+        try (RESTCatalog session = StockClients.connect(cluster.url(0), Map.of())) {
+            scan(session.loadTable(name(name)));
+            cluster.client.table(name).writer().delete("deleted", List.<Object[]>of(new Object[] {0}));
+            Table table = session.loadTable(name(name));
+            if (name.equals("altered")) {
+                table.updateProperties().set("team", "parcels").commit();
+            } else {
+                assertThatThrownBy(() -> insertAs("spark", table, 1)).hasMessageContaining("(id=1)");
+            }
+
+            assertThatThrownBy(() -> insertAs("spark", session.loadTable(name(name)), 0))
+                    .hasMessageContaining("bring back the row with the key (id=0)");
+            insertAs("spark", session.loadTable(name(name)), 0);
         }
     }
 

@@ -20,9 +20,12 @@ import java.util.function.ToIntFunction;
  * request, and the sequencer rules out later deletes by {@link UnwrittenKeys}.
  */
 public final class DeletedKeys {
+    /** Only a refusal that says this ends the doubt about a session's cache. */
+    public static final String RUN_AGAIN =
+            " Nothing was changed. Run the statement again, after REFRESH TABLE if Spark has cached the table.";
+
     private static final String ADVICE =
-            " Nothing was changed. Run the statement again, after REFRESH TABLE if Spark has"
-                    + " cached the table. In a job that only writes, add writers to the catalog option warehouse.";
+            RUN_AGAIN + " In a job that only writes, add writers to the catalog option warehouse.";
 
     private final TableReader reader;
     private final OfferedKeys own;

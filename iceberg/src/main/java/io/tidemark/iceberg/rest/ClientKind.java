@@ -34,7 +34,13 @@ enum ClientKind {
         OPEN,
         /** To bring an open one up to date, as writers and streaming readers do. */
         REFRESH,
-        COMMIT;
+        /** It has created the table, or changed something other than its rows. */
+        CHANGE,
+        APPEND;
+
+        boolean followsACommit() {
+            return this == CHANGE || this == APPEND;
+        }
 
         /** Iceberg Java says which snapshots it wants only when it opens a table. */
         static Occasion ofLoad(Map<String, String> query) {

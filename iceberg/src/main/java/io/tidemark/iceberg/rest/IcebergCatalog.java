@@ -349,13 +349,13 @@ public final class IcebergCatalog {
             return loaded(loader.metadata(header, 0, List.of()), null, call.client);
         }
         server.createTable(vacancy, header, List.of());
-        return loadAfterChange(header.name(), call);
+        return loadAfterChange(header.name(), call, Occasion.CHANGE);
     }
 
     private Reply registerTable(Call call) {
         ImportRequest request = ImportRequest.ofRegistration(call.newTable(), call.json());
         importer(call).run(request, call.caller);
-        return loadAfterChange(request.table(), call);
+        return loadAfterChange(request.table(), call, Occasion.CHANGE);
     }
 
     private JsonNode importTable(Call call) {
@@ -432,19 +432,19 @@ public final class IcebergCatalog {
                 return noting(
                         call,
                         server.knownTable(call.table()),
-                        (reads, _) -> reads.noteRefusal(handle.loadedAt()),
+                        (reads, _) -> reads.noteRefusal(e, handle.loadedAt()),
                         call.leaving(handle.withNoRead(), Reply.error(e)));
             }
             throw e;
         }
         try {
-            return loadAfterChange(call.table(), call);
+            return loadAfterChange(call.table(), call, appended.isPresent() ? Occasion.APPEND : Occasion.CHANGE);
         } catch (RuntimeException e) {
             // An error would leave the client in doubt, and a job that then starts over would append its rows again.
             TableCommitter.Appended done = appended.orElseThrow(() -> e);
             LOG.warn("Confirming an append to table '{}', which cannot be loaded", call.table(), e);
             TableLoader.Loaded receipt = loader.receipt(done.table(), done.snapshot());
-            return marked(receipt, call, Occasion.COMMIT, call.client);
+            return marked(receipt, call, Occasion.APPEND, call.client);
         }
     }
 
@@ -455,9 +455,9 @@ public final class IcebergCatalog {
     }
 
     /** The change stands even if this fails, so the client must not be told that it was refused. */
-    private Reply loadAfterChange(String table, Call call) {
+    private Reply loadAfterChange(String table, Call call, Occasion occasion) {
         try {
-            return load(table, call, Occasion.COMMIT);
+            return load(table, call, occasion);
         } catch (TidemarkException e) {
             throw ErrorCode.INTERNAL.error("The change was made, but the table cannot be loaded: " + e.getMessage(), e);
         }
@@ -480,7 +480,7 @@ public final class IcebergCatalog {
                     followed.get().metadataLocation(),
                     client);
         }
-        if (occasion != Occasion.COMMIT && call.client != ClientKind.WRITER) {
+        if (!occasion.followsACommit() && call.client != ClientKind.WRITER) {
             earlySettling.beforeLoad(table);
         }
         Audience audience = call.client.audience(call.dialect, occasion, byRelease);
@@ -501,7 +501,7 @@ public final class IcebergCatalog {
         Handle anew = Handle.of(loaded.metadata());
         Optional<Handle> open = call.handle().filter(_ -> occasion == Occasion.REFRESH);
         SessionReads reads = new SessionReads(Cookies.of(call.headers), loaded.table());
-        if (occasion == Occasion.COMMIT) {
+        if (occasion == Occasion.APPEND) {
             reads.noteEmptyCache(anew.loadedAt());
         }
         boolean java = call.dialect == Dialect.JAVA;
@@ -524,7 +524,7 @@ public final class IcebergCatalog {
                 ? OldHandles.marked(metadata, call.id.name().isEmpty() || earlier.isOfSeveralTablesWith(metadata))
                 : metadata;
         // Only Java's refresh differs from the load of another handle.
-        boolean mayBeNewHandle = java ? occasion == Occasion.OPEN : occasion != Occasion.COMMIT;
+        boolean mayBeNewHandle = java ? occasion == Occasion.OPEN : !occasion.followsACommit();
         return loaded(served, location, client)
                 .withCookies(earlier.cookiesAfter(
                         metadata, mayBeNewHandle, context.scheduler().uniqueName(), call.tablePath()));

@@ -7,6 +7,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.columns.PathValues;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.commit.DeletedKeys;
 import io.tidemark.engine.commit.OfferedKeys;
 import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -201,9 +202,8 @@ final class Append {
         long readAt = oldestRead(state, files, sender).orElse(Long.MAX_VALUE);
         if (state.snapshots().lastEntry().getValue().lastWrite() > readAt) {
             throw ErrorCode.INVALID.error(
-                    "Cannot commit the append: since this client read the table, another writer has"
-                            + " committed. Nothing was changed. Run the statement again, after REFRESH TABLE if Spark has"
-                            + " cached the table.");
+                    "Cannot commit the append: since this client read the table, another writer has" + " committed."
+                            + DeletedKeys.RUN_AGAIN);
         }
     }
 

@@ -3,6 +3,8 @@ package io.tidemark.iceberg.write;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.commit.DeletedKeys;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.timeline.state.TableHeader;
@@ -21,8 +23,8 @@ import java.util.stream.Stream;
  * the last scan of an earlier snapshot. An engine takes that spec when it plans a write, and its manifests name it. So the
  * statement can have made only the scans with higher numbers.
  *
- * <p>Spark can also take rows from its cache, with no scan. It empties that when it commits to the table, so its statement may
- * rest on any scan since the session's last commit.
+ * <p>Spark can also take rows from its cache, with no scan. It empties that when it appends to the table, so its statement may
+ * rest on any scan since the session's last append.
  *
  * <p>Each scan is the name of a cookie of its own, so that replies which cross lose none.
  */
@@ -113,12 +115,15 @@ public final class SessionReads {
     }
 
     /** So that a statement which restores rows by time travel passes when it is run again. */
-    public void noteRefusal(long loadedAt) {
+    public void noteRefusal(TidemarkException refusal, long loadedAt) {
         since = loadedAt;
-        noteEmptyCache(loadedAt);
+        // After any other refusal, nobody has a reason to empty the cache.
+        if (String.valueOf(refusal.getMessage()).contains(DeletedKeys.RUN_AGAIN)) {
+            noteEmptyCache(loadedAt);
+        }
     }
 
-    /** The session has committed, and now has the table as of this instant. */
+    /** The session has appended, and now has the table as of this instant. */
     public void noteEmptyCache(long loadedAt) {
         uncached = Math.max(uncached, markOf(loadedAt));
     }
