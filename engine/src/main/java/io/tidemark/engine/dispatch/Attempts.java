@@ -56,6 +56,10 @@ final class Attempts {
         return failures.containsKey(seat);
     }
 
+    boolean haveFailed(Collection<WorkerState> all) {
+        return failures.keySet().containsAll(all);
+    }
+
     /** Another worker has done the task, so the fault was theirs. */
     void blame(WorkerState succeeded, Collection<WorkerState> all, long nowNanos) {
         failures.remove(succeeded);
@@ -91,7 +95,7 @@ final class Attempts {
         long proven = failures.keySet().stream()
                 .filter(seat -> group.doneBy.contains(seat.worker))
                 .count();
-        boolean allFailed = failures.keySet().containsAll(all) && (!likeliest.mayPass() || failedTries >= TRIES);
+        boolean allFailed = haveFailed(all) && (!likeliest.mayPass() || failedTries >= TRIES);
         boolean othersNeverCame = failures.keySet().stream().anyMatch(seat -> triesOf(seat) >= TRIES);
         return allFailed || proven >= PROVEN_WITNESSES || othersNeverCame ? Optional.of(likeliest) : Optional.empty();
     }

@@ -1,6 +1,7 @@
 package io.tidemark.engine.dispatch;
 
 import io.tidemark.core.Cpus;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,6 +23,8 @@ final class Standbys {
     /** Some always wait for the store. */
     private static final double ON_DUTY_PER_CORE = 1.25;
 
+    private static final long CALLED_UP_NANOS = Duration.ofMinutes(1).toNanos();
+
     /** The same on every server, and from one review to the next, so that the same ones stay warm. */
     private static final Comparator<WorkerState> IN_ORDER =
             Comparator.comparingInt((WorkerState seat) -> -seat.mostSlots).thenComparing(seat -> seat.worker);
@@ -39,6 +42,14 @@ final class Standbys {
         cpusByNode = byNode;
     }
 
+    /** The next choice puts one more on duty, since those who are may all have the same fault. */
+    static void callUpOne(Collection<WorkerState> seats, Attempts failed, long nowNanos) {
+        seats.stream()
+                .filter(seat -> seat.standsBy && seat.takesTasks(nowNanos) && !failed.hasFailed(seat))
+                .min(IN_ORDER)
+                .ifPresent(seat -> seat.calledUpUntilNanos = nowNanos + CALLED_UP_NANOS);
+    }
+
     /** Marks them, and returns the others. One whose cores are not known never stands by. */
     List<WorkerState> choose(Collection<WorkerState> seats, long nowNanos) {
         Map<Cores, Integer> onDuty = new HashMap<>();
@@ -47,7 +58,8 @@ final class Standbys {
             if (!seat.place.machine().isEmpty()
                     && cpusByNode.get(WorkerNames.nodeOf(seat.worker)) instanceof Cpus cpus) {
                 Cores cores = new Cores(seat.place.machine(), cpus);
-                seat.standsBy = onDuty.getOrDefault(cores, 0) >= cores.mostOnDuty();
+                seat.standsBy =
+                        onDuty.getOrDefault(cores, 0) >= cores.mostOnDuty() && nowNanos - seat.calledUpUntilNanos >= 0;
                 onDuty.merge(cores, seat.takesTasks(nowNanos) ? 1 : 0, Integer::sum);
             }
         });

@@ -335,6 +335,10 @@ public final class TaskBoard implements StoreQueues.Workers {
             } else if (!ticket.result.isDone() && !ticket.bound) {
                 ticket.attempts.failed(seat, failure, now);
                 ticket.group.mostWorkers = TaskGroup.ALL_WORKERS;
+                if (onDuty.size() < seats.size() && ticket.attempts.haveFailed(onDuty)) {
+                    Standbys.callUpOne(seats.values(), ticket.attempts, now);
+                    chooseOnDuty(now);
+                }
                 Optional<Failure> verdict = ticket.attempts.verdict(onDuty, ticket.group, now);
                 if (verdict.isEmpty()) {
                     seat.restUntilNanos = now + (failure.mayPass() ? REST_AFTER_FAILURE_NANOS : 0);
@@ -405,11 +409,7 @@ public final class TaskBoard implements StoreQueues.Workers {
         }
         seats.values().removeIf(seat -> now - seat.heardNanos > SILENCE_NANOS);
         stoppedNanos.values().removeIf(stopped -> now - stopped > RESTART_NANOS);
-        onDuty.clear();
-        onDuty.addAll(standbys.choose(seats.values(), now));
-        shares.slots = onDuty.stream().mapToInt(seat -> seat.slots).sum();
-        mostSlots = onDuty.stream().mapToInt(seat -> seat.mostSlots).sum();
-        byName = null;
+        chooseOnDuty(now);
         peersMayDiffer = true;
         shares.review();
         chooseCrew();
@@ -514,6 +514,14 @@ public final class TaskBoard implements StoreQueues.Workers {
                 BETWEEN_NEWS_FOR_EACH_WORKER.toNanos() * seats.size(),
                 LEAST_BETWEEN_NEWS.toNanos(),
                 POLL_WAIT.toNanos()));
+    }
+
+    private void chooseOnDuty(long now) {
+        onDuty.clear();
+        onDuty.addAll(standbys.choose(seats.values(), now));
+        shares.slots = onDuty.stream().mapToInt(seat -> seat.slots).sum();
+        mostSlots = onDuty.stream().mapToInt(seat -> seat.mostSlots).sum();
+        byName = null;
     }
 
     private void chooseCrew() {

@@ -49,6 +49,8 @@ final class WorkerState {
     boolean isSpare;
     /** It is one of the {@link Standbys}, and gets only the tasks that are bound to it. */
     boolean standsBy;
+    /** Until then it does not stand by. */
+    long calledUpUntilNanos;
 
     List<String> toldOfPeers = List.of();
     long restUntilNanos;
@@ -68,6 +70,7 @@ final class WorkerState {
         this.worker = worker;
         standing = new WorkerBackoff(worker);
         restUntilNanos = nowNanos;
+        calledUpUntilNanos = nowNanos;
         toldToStandUntilNanos = nowNanos;
     }
 

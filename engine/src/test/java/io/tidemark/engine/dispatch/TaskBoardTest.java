@@ -139,6 +139,29 @@ class TaskBoardTest {
         assertThat(board.heapBytesPerSlot()).isEqualTo(700);
     }
 
+    @Test
+    void aTaskThatFailsOnAllWhoAreOnDutyGoesToAStandby() {
+        List<String> all =
+                IntStream.range(10, 16).mapToObj(port -> "http://a:" + port).toList();
+        board.noteCpus(all.stream().collect(Collectors.toMap(url -> url, _ -> new Cpus("1"))));
+        thoseThatGetTasks(all);
+        pass(Duration.ZERO);
+        CompletableFuture<Result> result = board.submit(TASK, new TaskGroup(Lane.BUILD));
+
+        for (String url : all.subList(0, 5)) {
+            Message.Poll poll = new Message.Poll(url, sequence++, 1, Set.of(), url);
+            long task = board.poll(poll).tasks().getFirst().id();
+            board.report(new Message.Report(url, task, Result.of(new Failure(ErrorCode.INVALID, "No", null))));
+            pass(Duration.ZERO);
+            assertThat(result).isNotDone();
+        }
+        assertThat(thoseThatGetTasks(all)).containsExactly(all.getLast());
+        pass(Duration.ZERO);
+
+        assertThat(result.join().failure()).isNull();
+        assertThat(board.workers()).containsExactly(all.getLast());
+    }
+
     /** Each is named after its URL, has one slot, and ends its task at once. */
     private List<String> thoseThatGetTasks(List<String> workers) {
         return workers.stream()
