@@ -281,7 +281,8 @@ public record Commit(
         }
         // The objects may be gone because an earlier try committed them long ago. The ledger knows better.
         OptionalLong first = new PastRequests(term.node(), confirmed).judge(claim);
-        if (first.isPresent() || unusable.code() == ErrorCode.UNAVAILABLE) {
+        // A request that has expired may have committed, so no later copy may be told that it was rejected.
+        if (first.isPresent() || unusable.code() == ErrorCode.UNAVAILABLE || unusable.code() == ErrorCode.EXPIRED) {
             return first.orElseThrow(() -> unusable);
         }
         // The record comes first, so that the server of a copy that is turned away finds it.

@@ -114,6 +114,18 @@ class ReceiptArchiveTest {
     }
 
     @Test
+    void aForgottenCommitIsNotRecordedAsRejected() {
+        commit("first", FILE);
+        useUp(List.of());
+        archive(1);
+
+        assertThatThrownBy(() -> commit("first", FILE)).hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
+
+        assertThat(server.wasRejected(table(), new Commit("first", List.of(), List.of(FILE), false)))
+                .isFalse();
+    }
+
+    @Test
     void anArchivedFileIsNeitherCommittedNorImportedAgain() {
         commit("first", FILE);
         useUp(List.of());
