@@ -4,10 +4,11 @@
 
 **How it showed.** A commit of a file succeeded, and its reply was lost. A repeat that came after the table's `request_seconds` got `invalid`: "The same commit was rejected before ... Nothing was changed". The right answer is `expired`, which says that it may have committed. A writer that believed the message and wrote the rows to a new file would have added them twice.
 
-**Cause.** While a file's receipt is in the table's state, a late repeat ends with `expired` before anything is recorded. Once the receipt was in the archive, the same error was taken for that of an unusable commit, and a rejection was recorded. The first late repeat still got `expired`, and the next was told of the rejection.
+**Cause.** Two places took `expired` for the error of an unusable commit, and recorded a rejection: the server that checks a commit's files, and the sequencer once the file's receipt was in the archive. The first late repeat still got `expired`, and the next was told of the rejection.
+The first guess was the archive alone. The control, which archived nothing, failed too, and so showed the other place.
 
-**Fix.** `Commit.reject` records nothing for `expired`. No record is needed, since every later copy expires too. A sequencer of 0.6.0 has the same code as before this fix.
+**Fix.** Both ask `Commit.leavesOutcomeOpen`, and record nothing for `expired`. No record is needed, since every later copy expires too.
 
-**Test.** `ReceiptArchiveTest.aForgottenCommitIsNotRecordedAsRejected`, which failed without the fix. On a real node, with `receipts_per_run=2` and `request_seconds` of 2, the second repeat showed it.
+**Test.** `ReceiptArchiveTest.aForgottenCommitIsNotRecordedAsRejected` has both routes. It was seen to fail for the archive's. On a real node with `request_seconds` of 2, the second repeat showed both.
 
-**Cost.** None. By reading, a repeat that meets a damaged run of the archive is still recorded as rejected.
+**Cost.** None. By reading, it remains on servers of 0.6.0, and for a file whose receipt is in the archive if the file is gone or that run is damaged.

@@ -107,6 +107,11 @@ public record Commit(
         return ledger.rejectedAfter(nameOfCopies(), 0);
     }
 
+    /** The request may yet commit, or may have long ago, so no later copy may be told that it was rejected. */
+    public static boolean leavesOutcomeOpen(TidemarkException failure) {
+        return failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.EXPIRED;
+    }
+
     /** An empty commit stands in for one of files, so only parts can tell two requests of one id apart. */
     private String nameOfCopies() {
         return (hasOnlyParts() ? parts.hashCode() : "files") + " " + requestId;
@@ -281,8 +286,7 @@ public record Commit(
         }
         // The objects may be gone because an earlier try committed them long ago. The ledger knows better.
         OptionalLong first = new PastRequests(term.node(), confirmed).judge(claim);
-        // A request that has expired may have committed, so no later copy may be told that it was rejected.
-        if (first.isPresent() || unusable.code() == ErrorCode.UNAVAILABLE || unusable.code() == ErrorCode.EXPIRED) {
+        if (first.isPresent() || leavesOutcomeOpen(unusable)) {
             return first.orElseThrow(() -> unusable);
         }
         // The record comes first, so that the server of a copy that is turned away finds it.

@@ -235,7 +235,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         try {
             return bindAny(table, commit, footers);
         } catch (TidemarkException unusable) {
-            if (unusable.code() == ErrorCode.UNAVAILABLE || server.rejectCommit(table, commit.requestId())) {
+            if (Commit.leavesOutcomeOpen(unusable) || server.rejectCommit(table, commit.requestId())) {
                 throw unusable;
             }
             return new Checked(commit, KeyCheck.NOT_NEEDED);

@@ -117,12 +117,15 @@ class ReceiptArchiveTest {
     void aForgottenCommitIsNotRecordedAsRejected() {
         commit("first", FILE);
         useUp(List.of());
+        Commit repeat = new Commit("first", List.of(), List.of(FILE), false);
+
+        assertThatThrownBy(() -> new NewPartitions(node, server, policy).resolve(table(), repeat))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
+        assertThat(server.wasRejected(table(), repeat)).isFalse();
+
         archive(1);
-
-        assertThatThrownBy(() -> commit("first", FILE)).hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
-
-        assertThat(server.wasRejected(table(), new Commit("first", List.of(), List.of(FILE), false)))
-                .isFalse();
+        assertThatThrownBy(() -> server.execute("t", repeat)).hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
+        assertThat(server.wasRejected(table(), repeat)).isFalse();
     }
 
     @Test
