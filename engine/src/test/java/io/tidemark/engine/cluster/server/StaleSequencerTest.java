@@ -14,6 +14,7 @@ import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
 import io.tidemark.engine.command.AddColumn;
 import io.tidemark.engine.command.Command;
+import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.format.parquet.ParquetWriter;
@@ -129,17 +130,17 @@ class StaleSequencerTest {
     @Test
     void aCopyThatCannotLoadIsNoRefusalWhileAnotherMayStillCommit() {
         Commit load = new Commit("load", List.of(), List.of(putFile()), false);
+        // The second copy waits for the first for as long as a command may take, so neither can run as one.
+        CompletableFuture<Leadership> sequencer = new CompletableFuture<>();
+        server.execute(table, (Command) leader -> sequencer.complete(leader) ? 1 : 0);
         holdsFirstLook.set(true);
-        CompletableFuture<Long> first = scheduler.fork(() -> server.execute(table, load));
+        CompletableFuture<Long> first = scheduler.fork(() -> load.run(scheduler.await(sequencer)));
         scheduler.await(fileInspected);
         // The file is away while the second copy looks for it.
         store.delete(List.of(FILE));
-        Command second = leader -> {
-            assertThatThrownBy(() -> load.run(leader)).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
-            return 0;
-        };
         try {
-            server.execute(table, second);
+            assertThatThrownBy(() -> load.run(scheduler.await(sequencer)))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
         } finally {
             putFile();
             firstLookGoesOn.complete(null);
