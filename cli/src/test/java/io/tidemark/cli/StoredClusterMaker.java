@@ -53,6 +53,8 @@ import org.apache.iceberg.types.Types;
 final class StoredClusterMaker {
     static final int MANY_FILES = 1025;
     static final String SMALL_STEPS = "--set page_files=128";
+    static final String SECOND_VERSION = "warehouse/db/parcels/metadata/v2.metadata.json";
+    static final String PUT_ASIDE = "aside/v2.metadata.json";
 
     private static final long CENTURY_SECONDS = Duration.ofDays(36_500).toSeconds();
     private static final String SMALL_UNITS = "--set page_files=2 --set receipts_per_run=4 --set checkpoint_slots=8"
@@ -245,6 +247,30 @@ final class StoredClusterMaker {
         }
         shell.ok("backup s3://lake/backup");
         cluster.killNode();
+    }
+
+    /** The table rests at its source's first version. The lake also has the files of a second, whose metadata is put aside. */
+    void makeARestingSource() throws IOException {
+        start("--set open_tables=1 --set idle_millis=100 --set upkeep_millis=3000");
+        try (InMemoryCatalog catalog = sourceCatalog()) {
+            Table source = catalog.createTable(SOURCE, PARCELS);
+            LongConsumer append = id -> source.newAppend()
+                    .appendFile(dataFile("file-" + id, Stream.<Object[]>of(new Object[] {id, "P" + id})))
+                    .commit();
+            append.accept(1);
+            publish(source, 1);
+            shell.ok("follow iceberg lake.db.parcels --retain 36500d --index postcode");
+            shell.ok("index status iceberg postcode --wait");
+            Site.eventually()
+                    .until(() ->
+                            cluster.objects("main").stream().anyMatch(name -> name.matches("catalog/@agenda/.*@.*")));
+            cluster.stopNode();
+
+            append.accept(2);
+            publish(source, 2);
+            lake.put(PUT_ASIDE, lake.get(SECOND_VERSION));
+            lake.delete(List.of(SECOND_VERSION));
+        }
     }
 
     /** So few keys wait for the table's upkeep, which does not come. */
