@@ -45,7 +45,7 @@ class NumberedStallsTest {
                     new TableLog(story.client.store(), story.state().id()), story.client.process());
             reader.fresh();
             // The stalls take about a second, and a reader that has seen no end for that long must ask the witness.
-            story.client.process().stopClocksFor(LossCheck.GAP.dividedBy(2), Duration.ZERO);
+            story.client.process().stopClocksFor(LossCheck.GAP.dividedBy(10), Duration.ZERO);
             // The witness would tell the reader how far to go, but reads do without it.
             story.cluster
                     .faults()
