@@ -8,6 +8,9 @@ The changes since 515b241b0 touch messages, tasks, node headers, workers' starts
 | --- | --- | --- | --- | --- |
 | To 29df919fc, on a folder, by turns | 1,441 | 1,537 | 1.75 s | 0 |
 | To 66898087e, on MinIO, workers first | 977 | 1,053 | 2.41 s | 0 |
+| To 59b44d84f held at level 6, back, and forth again, on a folder, servers first | 3,398 | 3,625 | 0.49 s | 0 |
+
+In the last, the builds were held to 300 rows a second and had recorded no rows when the rolls ended, so it shows nothing about the pieces of a build that goes back.
 
 ## What those leave out
 
