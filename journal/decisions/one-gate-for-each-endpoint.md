@@ -60,7 +60,7 @@ To fit the seventh set-up, two pairs share their writers' cores, which they did 
 | MinIO, wide | 19 (9 to 32); 17 (7 to 29) | 11; 0 | 2.89; 4.03 | 1.1, 1.5 |
 | MinIO, followed | 39 (20 to 53); 27 (15 to 36) | -4; -13 | 1.39; 1.29 | 1.7, 1.7 |
 
-**The followed table misses the promise, and is probably worse than with the ceiling,** which gave 15% (2 to 40) and builds of 1.7. The versions did not run by turns. The next thing to try is that ceiling only where a followed table's writers are, for a run of this length.
+**The followed table misses the promise, and is probably worse than with the ceiling,** which gave 15% (2 to 40) and builds of 1.7. The versions did not run by turns. [A later run with the ceiling put back](../runs/the-ceiling-inside-the-gate.md) showed no gain for that table.
 
 ## What stands in the way
 
