@@ -8,7 +8,7 @@ A tester who had written none of these fixes ran them on real processes.
 | --- | --- |
 | [An alteration or an unrelated refusal let Spark's cache bring a deleted row back](../bugs/an-alteration-ended-the-doubt-of-sparks-cache.md). | Fixed, `iceberg/85` |
 | So does a refused statement that is run again with no `REFRESH TABLE`. | Open, and now in the known issues |
-| [Delta's `REPLACE WHERE` believes false bounds](../bugs/deltas-replace-where-believes-false-bounds.md). | Open, `iceberg/86` |
+| [Delta's `REPLACE WHERE` believes false bounds](../bugs/deltas-replace-where-believes-false-bounds.md). | Fixed, `iceberg/86` |
 | Flink's new refusal advised upsert mode. By reading, a restored job sends the same files, and would be refused again. | It now names only `warehouse=upserts`. No job was restored to show it. |
 
 ## What held

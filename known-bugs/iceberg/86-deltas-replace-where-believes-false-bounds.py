@@ -3,6 +3,7 @@ for the file.
 
 --control gives true bounds.
 """
+# Fixed.
 
 import json
 

@@ -508,7 +508,7 @@ class SqlIndexesTest {
                 + " TBLPROPERTIES ('delta.enableDeletionVectors' = " + vectors + ")"
                 + " AS SELECT id, concat('X', id) depot, 0 part FROM range(100, 20000, 1, 1)");
         StringBuilder commit = new StringBuilder();
-        for (int part = 1; part <= 5; part++) {
+        for (int part = 1; part <= 7; part++) {
             commit.append("""
                     {"add": {"path": "%d/a%%20b+.parquet", "partitionValues": {"part": "%d"}, "size": %d, "modificationTime": 1, \
                     "dataChange": true, "stats": "{'numRecords': 3, 'minValues': {'id': 1, 'depot': 'EDI'}, \
@@ -553,10 +553,13 @@ class SqlIndexesTest {
         throughAnIndex(merge + "depot > 'Y' AND part = 4 WHEN MATCHED THEN UPDATE SET id = 5"
                 + " WHEN NOT MATCHED THEN INSERT (id, depot, part) VALUES (100, k, 4)");
         throughAnIndex(merge + "part = 5 WHEN MATCHED AND depot > 'Y' THEN UPDATE SET id = 6");
+        throughAnIndex("INSERT INTO " + table + " REPLACE WHERE depot = 'YRK' AND part = 6 VALUES (7, 'YRK', 6)");
+        throughAnIndex("INSERT OVERWRITE " + table + " WITH (replaceWhere = \"depot = 'YRK' AND part = 7\")"
+                + " VALUES (8, 'YRK', 7)");
         assertThat(spark.sql("SELECT part, sum(id) FROM " + table + " WHERE part > 0 GROUP BY part ORDER BY part")
                         .rows())
                 .map(row -> String.join(":", row))
-                .containsExactly("1:3", "2:7", "3:6", "4:8", "5:9");
+                .containsExactly("1:3", "2:7", "3:6", "4:8", "5:9", "6:10", "7:11");
     }
 
     /** No index alone has few enough rows for the AND or the count, and both engines would rather scan. */

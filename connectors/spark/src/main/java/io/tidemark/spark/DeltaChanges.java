@@ -12,6 +12,7 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.Or;
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
+import org.apache.spark.sql.catalyst.plans.logical.DeltaDelete;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.delta.commands.DeleteCommand;
 import org.apache.spark.sql.delta.commands.MergeIntoCommand;
@@ -28,6 +29,9 @@ final class DeltaChanges {
     private DeltaChanges() {}
 
     static LogicalPlan withAllMatches(LogicalPlan plan) {
+        if (plan instanceof DeltaDelete delete) {
+            return doubting(plan, delete.child(), delete.condition(), List.of());
+        }
         if (plan instanceof DeleteCommand delete) {
             return doubting(plan, delete.target(), delete.condition(), List.of());
         }

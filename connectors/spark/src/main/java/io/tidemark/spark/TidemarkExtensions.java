@@ -14,6 +14,7 @@ public final class TidemarkExtensions implements SparkSessionExtensionsProvider 
     @Override
     public BoxedUnit apply(SparkSessionExtensions extensions) {
         extensions.injectPlanNormalizationRule(session -> new Installer((SparkSession) session));
+        extensions.injectPostHocResolutionRule(NestedDeletes::new);
         extensions.injectParser((session, next) -> new IndexParser(next));
         return BoxedUnit.UNIT;
     }
