@@ -1,6 +1,6 @@
 # The customer's job at full size
 
-The followed job takes 177 s, and both indexes verify: see [the third lease](#the-third-lease-its-question). What comes before that is how it got there.
+The followed job takes 177 s, and both indexes verify: see [the third lease](#the-third-lease-its-question). What comes before that is how it got there. [Later runs](the-job-at-its-limits.md) go on from here.
 
 ## The question, written before any machine was started
 

@@ -76,7 +76,7 @@ A large source now merges its manifests in small steps, as that of `bench rise` 
 This is 9c7c5ee4b, with the quicker import. The import returned after 15.0 s, against 42.7. The sort ended at 98 s and the merge at 144 s, and no task of the first round was done twice. All 3,860 answers were right.
 
 **Its writes say little.** Their p99 was 39 s in the job and 2.9 s in the idle window, and that of the commit call alone 2.7 and 2.2 s. The driver writes all files and holds their store. It was 46 to 95% busy during the job, and 20% with the same writers afterwards.
-Its heap was still growing, and a fresh page is dear on these machines. In the second half of the idle window, workers mapped the pages of the recent files, and read 750 MB/s from it.
+Its heap was still growing, and a fresh page is dear on these machines. In the second half of the idle window, upkeep read 750 MB/s from it.
 
 ## Run 7, followed, with faults: 156 s
 
@@ -90,3 +90,56 @@ The lease was given back after 63 minutes, and took 429 core-hours with the rehe
 
 **On a new seed and the merged code, how long do both jobs take, do both indexes verify, and what do commits wait beside an idle window, with the driver's heap touched beforehand? Are a thousand workers' answers right? Are five times the workers three times as fast?**
 The machines are the same. The last question takes a fifth of the table, and its run on 40 cores comes after the other workers have been given back.
+
+The table has the seed 71207. The hosts are others than before, and stole 9 to 12% of the workers' time. No share's log said that a read had gone without its limit, when we looked after run 8.
+
+## Run 8, followed: 155.8 s, against a limit of 54
+
+This is 2f6781675. **The aim of 108 s is missed.** Both indexes verified as exact, with the model's 31,471,098,501 rows, in 419 and 236 s. All 4,240 answers were right.
+
+| Phase | Begins, s | Half, 90% and the last task end, s | Workers: computing, network, stolen, idle | Why the last were last |
+| --- | ---: | --- | --- | --- |
+| Manifests | 1.6 | 2.2, 2.4, 2.5 | With the footers | |
+| Footers | 2.2 | 7.5, 10.0, 11.5 | 47%, 10%, 7%, 37% | The prefixes allow them 7.3 s |
+| Position deletes, recording and the plan | 11.7 | 14.0 | Idle | Round trips in turn |
+| Sorting | 14.0 | 73, 99, 104 | 55%, 25%, 11%, 9% | One store was slow from 40 to 85 s, and then slower machines |
+| Clipping | 104.4 | 105.7, 106.2, 107.4 | Mostly idle | |
+| Merging | 106.9 | 135, 150, 154.4 | 49%, 29%, 16%, 5% | Slower machines |
+| Closing | | 148.8 for the postcode, and 155.3 for the key | | |
+
+A sort took 11.2 s at the median and 26.6 at the p99, and a merge 6.8 and 16.8. The locked steps took 139, 87 and 74 ms. The job read 0.67% of the table in 6.2 requests a file, and its requests cost $1.32.
+
+**The source's writes had a p99 of 1,213 ms in the job, and 1,209 ms in the idle window,** of 1,021 and 1,018 writes. Their medians were 133 and 145 ms. So the slow ones are the source's own.
+
+## Run 9, imported: 167.4 s
+
+That is 1.07 times run 8, on the code of a quarter of an hour later. All 4,173 answers were right, and the indexes were not verified.
+
+| Phase | Begins, s | Half, 90% and the last task end, s | Workers: computing, network, stolen, idle | Why the last were last |
+| --- | ---: | --- | --- | --- |
+| Listing | 0.3 | 3.7 | Idle | |
+| Footers | 3.7 | 8.4, 10.7, 11.4 | 41%, 9%, 3%, 47% with the listing | |
+| Making the table, and the plan | 11.4 | 16.3 | Idle | |
+| Sorting | 16.3 | 71, 96.5, 119.5 | 56%, 28%, 10%, 6%, and 89% idle for the last 20 s | Their copies were as slow, on 23 machines. An imported piece lies on one share, and run 8's slow store was slow again. |
+| Clipping | 119.5 | 120.8, 121.3, 122.5 | Mostly idle | |
+| Merging | 122.5 | 153, 163, 166 | 51%, 30%, 15%, 4% | Slower machines |
+
+| Milliseconds | In the job, 987 writes | In the idle window, 1,095 |
+| --- | --- | --- |
+| A write, p50 and p99 | 310 and 1,146 | 712 and 4,194 |
+| Its commit call alone | 231 and 477 | 453 and 3,850 |
+
+**Commits were slower after the job than in it, so that window is no baseline.** A minute after the builds, 33 compactions and the first background verification began together. They read 700 MB/s from the one machine that holds all recent files and uploads, and made it 70% busy.
+The gate did not hold that upkeep back enough. Run 6 showed the same. It is [a known issue](../../known-bugs/README.md#other-broken-promises).
+
+## What stands between 156 s and 108
+
+| Seconds of all 200 cores | Run 6 of 0.6.0 | Run 8 | The limit counted |
+| --- | ---: | ---: | ---: |
+| The workers' processes | 79 | 76 | 24 |
+| The tunnels and the kernel, for 2.2 TB | 34 | 37 | 25 |
+| Stolen by the hosts | 21 | 19 | 5 |
+| Idle | 43 | 25 | 0 |
+
+The cores are busy for 131 s, so no change of the schedule can reach 108. The tunnels and the hosts take 56 s of that, and only fewer bytes would cut those. Pieces that are not put to the store would save about 9 s, and cost a dead worker's pieces.
+The processes would then have to shed half of their CPU. [An hour's work on the loops](../decisions/what-a-row-costs.md) shed about 6%, and found no more than a sixth within this design. Of the idle seconds, 7 are the take-in, 7 a slow store in the sort, and 8 the two phases' ends.
