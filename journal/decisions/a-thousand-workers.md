@@ -37,5 +37,5 @@ The host is that of the worker's address, since cloned virtual machines may shar
 
 Four workers still took twice the CPU of one. One that stands by takes about 1% of a core for its polls and listings. A start on 97 stores took 6.4 core-seconds against 4.2 on three, probably for their clients.
 
-**At full size the goal is missed.** With none standing by, all thousand started within 50 s, but overfilled their machines, and the run was stopped. With 750 standing by, one run took 252 s against 160 for fifty workers, or 1.57 times as long. From the compiler alone we had guessed 1.2.
+**At full size the goal is missed.** [The latest run](../runs/the-job-at-its-limits.md#run-10-a-thousand-workers-of-which-250-work-2236-s) took 1.44 times as long as fifty workers. The first two went as follows. With none standing by, all thousand started within 50 s, but overfilled their machines, and the run was stopped. With 750 standing by, one run took 252 s against 160 for fifty workers, or 1.57 times as long. From the compiler alone we had guessed 1.2.
 That run made 9.1 requests a file against 6.3, and 275,000 puts against 119,000. Its pieces were too large for heaps of 768 MiB, which the small pieces of 720 files never showed. [Tasks have since been sized by the heap](tasks-that-fit-a-slot.md). Each merge also asks 250 keepers in place of 50.

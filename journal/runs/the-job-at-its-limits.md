@@ -132,6 +132,31 @@ That is 1.07 times run 8, on the code of a quarter of an hour later. All 4,173 a
 **Commits were slower after the job than in it, so that window is no baseline.** A minute after the builds, 33 compactions and the first background verification began together. They read 700 MB/s from the one machine that holds all recent files and uploads, and made it 70% busy.
 The gate did not hold that upkeep back enough. Run 6 showed the same. It is [a known issue](../../known-bugs/README.md#other-broken-promises).
 
+## Run 10, a thousand workers, of which 250 work: 223.6 s
+
+This is 10d39229f, whose [tasks fit a slot's heap](../decisions/tasks-that-fit-a-slot.md). All 3,589 answers were right. It is 1.44 times run 8, so **the goal of 1.25 is missed.**
+
+| Seconds | Fifty, run 8 | A thousand |
+| --- | ---: | ---: |
+| Take-in and plan | 14 | 26 |
+| Sorting and clipping | 93 | 125 |
+| Merging | 49 | 72 |
+| All 200 cores in the workers' processes | 76 | 132 |
+
+A file now took 6.4 requests, against 9.1 in run 5. Workers were 12% idle, so the difference is CPU: 56 s of all cores, or 45 core-seconds for each JVM at work. In run 5 the compilers alone had 21 of those.
+The 265,000 puts and listings, against about 120,000, are not explained. No locked step took over 164 ms.
+
+## Runs 11 and 12: five times the workers are 2.99 times as fast
+
+Both have run 10's code and a fifth of the table, with the seed 71219. That is the goal of three to within what two runs differ by, where 0.6.0 had 2.5.
+
+| Workers' cores | The job, s | Until `follow` returned | Core-seconds | Answers, all right |
+| ---: | ---: | ---: | ---: | ---: |
+| 40 | 136.4 | 12.3 | 2,983 | 3,001 |
+| 200 | 45.6 | 8.9 | 4,366 | 2,397 |
+
+The second lease took 405 core-hours in 62 minutes, and both together 833. The forty unused workers were not given back for the last run, as planned, which cost 12.
+
 ## What stands between 156 s and 108
 
 | Seconds of all 200 cores | Run 6 of 0.6.0 | Run 8 | The limit counted |
