@@ -1,7 +1,7 @@
 # Where a take-in lost its time
 
 **The problem.** At full size, following 240,000 files took 17.5 to 26 s before the first sort, and importing them 43 to 70 s. The limit is about 6.5 s, since each footer is read once and six prefixes give 33,000 reads a second.
-On a fifth of the table it still took 12 to 17 s, so the time did not shrink with the workers. **One followed run at full size had the slices and the bound on reads, and took 15.0 s. The other changes, and the import, had not been timed there when this was written.** See [the runs](../runs/the-job-at-full-size.md) for those.
+On a fifth of the table it still took 12 to 17 s, so the time did not shrink with the workers. **One followed run at full size had the slices and the bound on reads, and took 15.0 s. The other changes, and the import, had not been timed there when this was written.** With all of them, following later took 14 to 15 s and importing 15 to 16 s. See [the runs](../runs/the-job-at-full-size.md) for those.
 
 ## How we knew
 
