@@ -28,3 +28,14 @@ Both own tables' answers were right. **The three followed runs were cut off by a
 
 My guess that the ceiling alone explained the difference from 0.6.0 was not borne out. That version has never run beside the gate, and its interval overlaps all of these, so its 15% may also have been luck.
 The next run should put the two side by side. If they differ, trace the gate's other changes: places for each class where each lane had one, and parts of 5 MiB.
+
+## Beside 0.6.0
+
+The followed set-up then ran four times side by side on an idle machine of 32 cores, twice with 0.6.0 and twice with efe3d10c1. Each had six cores of its own, `--max-seconds 290`, and the seed 9511 or 9512.
+
+| Version | Each run's rise, % | Pooled p99, idle and building, ms | Pooled rise, % |
+| --- | --- | --- | --- |
+| 0.6.0 | 20 and 27 | 120 and 146 | 22 (0 to 55) |
+| With the gate | 22 and 22 | 107 and 140 | 31 (10 to 46) |
+
+About 1,550 writes a side are too few for a verdict. **They show no difference between the versions, and neither keeps the 20%.** So the 15% of 0.6.0's earlier runs is no evidence that the gate made things worse.
