@@ -40,7 +40,8 @@ provide() {
   [[ -e $tools/$1/.installed ]] && return
   command -v micromamba >/dev/null ||
     fail "Cannot find $1. $3, or install micromamba and run this again to get conda-forge's $2."
-  locked "$1" install_package "$1" "$2"
+  # Two runs of micromamba can spoil each other's reads of the cache that they share.
+  locked packages install_package "$1" "$2"
 }
 
 # use_java PROGRAM: sets JAVA_HOME to a Java 25 that has the program, java or javac.

@@ -100,6 +100,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The timeline lives on the object store](decisions/timeline-on-the-object-store.md)
 - [What can destroy or undo says what its sender saw](decisions/what-can-destroy-says-what-it-saw.md)
 - [No name is written twice](decisions/no-name-is-written-twice.md)
+- [Tasks that fit a slot's heap](decisions/tasks-that-fit-a-slot.md)
 
 **Bugs**
 
@@ -155,6 +156,9 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The runbook deleted a lost slot's copy](bugs/the-runbook-deleted-a-lost-slots-copy.md)
 - [A checkpoint's keys had one copy](bugs/a-checkpoints-keys-had-one-copy.md)
 - [A kept slot had one name](bugs/a-kept-slot-had-one-name.md)
+- [A stalled put kept a resting table asleep](bugs/a-stalled-put-kept-a-table-asleep.md)
+- [A throttling catalog got no fewer requests, and dearer ones](bugs/a-throttling-catalog-got-dearer-requests.md)
+- [Each upsert logs every dead version of its key again](bugs/each-upsert-logs-every-dead-version.md)
 
 ## Keys, settling and compaction
 
@@ -192,6 +196,8 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [An upsert's own delete counted as ignored](bugs/an-upserts-delete-counted-as-ignored.md)
 - [Deletes escaped the checks of units](bugs/deletes-escaped-the-checks-of-units.md)
 - [Giving up deletes made an ignored row live](bugs/giving-up-deletes-made-an-ignored-row-live.md)
+- [A deletion's new vector was in no account](bugs/a-deletions-new-vector-was-in-no-account.md)
+- [On SeaweedFS a hidden folder hid other files](bugs/a-hidden-folder-hid-other-files.md)
 
 ## Lookups
 
@@ -209,6 +215,14 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Why Spark scans a range of days more slowly on our own tables](decisions/scans-of-days.md)
 - [Slow spots of everyday operations](decisions/slow-spots-of-everyday-operations.md)
 - [Confirming another writer's bounds](decisions/confirming-bounds.md)
+- [A thousand workers on the cores of fifty](decisions/a-thousand-workers.md)
+- [One deadline for a request](decisions/one-deadline-for-a-request.md)
+- [One gate for each endpoint](decisions/one-gate-for-each-endpoint.md)
+- [Slow workers set a large build's pace](decisions/slow-workers-set-the-pace.md)
+- [The audit of limits](decisions/the-audit-of-limits.md)
+- [What a row costs a worker](decisions/what-a-row-costs.md)
+- [What a table costs a server](decisions/what-a-table-costs-a-server.md)
+- [Where a take-in lost its time](decisions/where-a-take-in-lost-its-time.md)
 
 **Bugs**
 
@@ -256,6 +270,38 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [An index on a function lost rows of a prefix in bytes](bugs/an-index-on-a-function-lost-rows-of-a-prefix-in-bytes.md)
 - [Both copies of merged markers shared a store](bugs/both-copies-of-merged-markers-shared-a-store.md)
 - [A client skipped rows by the false bounds of floats, decimals and bytes](bugs/a-client-skipped-by-false-bounds-of-floats.md)
+- [A cut manifest of a source hid rows](bugs/a-cut-manifest-of-a-source-hid-rows.md)
+- [A forgotten commit was called rejected](bugs/a-forgotten-commit-was-called-rejected.md)
+- [A full store held a followed table's fresh reads](bugs/a-full-store-held-fresh-reads.md)
+- [A nameless library got the latest snapshot](bugs/a-nameless-library-got-the-latest-snapshot.md)
+- [A past freeze delayed a takeover](bugs/a-past-freeze-delayed-a-takeover.md)
+- [A run that began with a slow clock lost its times](bugs/a-slow-clocks-run-lost-its-times.md)
+- [A worker that stood by never got a task that failed on the others](bugs/a-standby-never-got-a-failing-task.md)
+- [A task kept its low priority](bugs/a-task-kept-its-low-priority.md)
+- [A task that could not fit ended workers for ever](bugs/a-task-that-could-not-fit-ended-workers-for-ever.md)
+- [A window took hashes that it did not expect](bugs/a-window-took-hashes-it-did-not-expect.md)
+- [A worker's start asked every store](bugs/a-workers-start-asked-every-store.md)
+- [An ended wait for memory looked like damage](bugs/an-ended-wait-for-memory-looked-like-damage.md)
+- [An unchanged source was read whole at every look](bugs/an-unchanged-source-was-read-whole.md)
+- [Busy servers cut a lookup short](bugs/busy-servers-cut-a-lookup-short.md)
+- [Cleanup listed each store dozens of times](bugs/cleanup-listed-each-store-dozens-of-times.md)
+- [Dead lookups held a server](bugs/dead-lookups-held-a-server.md)
+- [Servers that had died were called for ever](bugs/dead-servers-were-called-for-ever.md)
+- [Delta's changes believed false bounds](bugs/deltas-changes-believed-false-bounds.md)
+- [Delta's REPLACE WHERE believed false bounds](bugs/deltas-replace-where-believes-false-bounds.md)
+- [Locked steps wait for the store](bugs/locked-steps-wait-for-the-store.md)
+- [Lookups waited behind upkeep at a throttling store](bugs/lookups-behind-upkeep.md)
+- [Lookups were refused only after their wait](bugs/lookups-were-refused-only-after-their-wait.md)
+- [Messages were in no account](bugs/messages-were-in-no-account.md)
+- [Planning a filter outlasted its caller](bugs/planning-a-filter-outlasted-its-caller.md)
+- [Repeats of a commit piled up](bugs/repeats-of-a-commit-piled-up.md)
+- [Resting tables kept their sources' history](bugs/resting-tables-kept-their-sources-history.md)
+- [Scans of a stored tail outlasted their callers](bugs/scans-of-a-stored-tail-outlasted-their-callers.md)
+- [Sources that were gone starved the others](bugs/sources-that-were-gone-starved-the-others.md)
+- [The schemas of open tables filled a heap](bugs/the-schemas-of-open-tables-filled-a-heap.md)
+- [The search for peaks held up commits](bugs/the-search-for-peaks-held-up-commits.md)
+- [Two builds sorted one stretch](bugs/two-builds-sorted-one-stretch.md)
+- [Two installs shared a cache](bugs/two-installs-shared-a-cache.md)
 
 ## Following Iceberg and Delta tables
 
@@ -508,6 +554,9 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Python refused a column of no times](bugs/python-refused-a-column-of-no-times.md)
 - [Spark scanned in spite of `require-index`](bugs/spark-scanned-in-spite-of-require-index.md)
 - [Iceberg's time travel missed a commit after a start with a fast clock](bugs/time-travel-missed-a-commit-after-a-fast-clock.md)
+- [A test of Flink raced with its job](bugs/a-flink-test-raced-with-its-job.md)
+- [Iceberg loads of a wide table filled a server](bugs/iceberg-loads-of-a-wide-table-filled-a-server.md)
+- [Spark's cache brought a deleted row back](bugs/sparks-cache-brought-a-row-back.md)
 
 ## Imports, input and output
 
@@ -633,6 +682,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [An import passed over an original that it could not see](bugs/an-import-passed-over-an-original-it-could-not-see.md)
 - [The manual let an export delete a live table's files](bugs/the-manual-let-an-export-delete-live-files.md)
 - [Two lines of values were read as one pair](bugs/two-lines-of-values-were-read-as-one-pair.md)
+- [A cut export was imported as a plain folder](bugs/a-cut-export-was-imported-as-a-folder.md)
 
 ## Parquet and the formats of runs
 
@@ -867,6 +917,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A purge left the digest of an erased key](bugs/a-purge-left-the-digest-of-a-peak.md)
 - [A segment that was passed over kept its key](bugs/a-segment-that-was-passed-over-kept-its-key.md)
 - [Copies from a backup outlasted a purge](bugs/copies-from-a-backup-outlasted-a-purge.md)
+- [A partition accepted a missing file whose path was erased](bugs/a-partition-accepted-an-erased-path.md)
 
 ## Memory and scale
 
@@ -928,6 +979,12 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Allowed commits ended the sequencer](bugs/allowed-commits-ended-the-sequencer.md)
 - [Allowed reads ended a server](bugs/allowed-reads-ended-a-server.md)
 - [Builds and tails ended small nodes](bugs/builds-and-tails-ended-small-nodes.md)
+- [A silent catalog ended a server by its threads](bugs/a-silent-catalog-ended-a-server-by-its-threads.md)
+- [A throttled import ended after a minute](bugs/a-throttled-import-ended-after-a-minute.md)
+- [An alteration ended the doubt of Spark's cache](bugs/an-alteration-ended-the-doubt-of-sparks-cache.md)
+- [An estimate of a wide index ended a server](bugs/an-estimate-of-a-wide-index-ended-a-server.md)
+- [Debt runs ended a server](bugs/debt-runs-ended-a-server.md)
+- [Settling ended a small worker](bugs/settling-ended-a-small-worker.md)
 
 ## Nodes, failover and upgrades
 
@@ -1054,3 +1111,4 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Two errors hid their remedy](bugs/two-errors-hid-their-remedy.md)
 - [What many seeds found](bugs/what-many-seeds-found.md)
 - [A test read a cache's size too soon](bugs/a-test-read-a-caches-size-too-soon.md)
+- [A test of two copies outlasted its command](bugs/a-test-of-two-copies-outlasted-its-command.md)
