@@ -302,6 +302,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The search for peaks held up commits](bugs/the-search-for-peaks-held-up-commits.md)
 - [Two builds sorted one stretch](bugs/two-builds-sorted-one-stretch.md)
 - [Two installs shared a cache](bugs/two-installs-shared-a-cache.md)
+- [A seed failed only in a used JVM](bugs/a-seed-failed-only-in-a-used-jvm.md)
 
 ## Following Iceberg and Delta tables
 
